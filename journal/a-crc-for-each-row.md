@@ -18,6 +18,11 @@ That was a wrong answer that we knew how to notice. Parity had won only because 
 A bucket's wider check is free, and its update is simpler. It notices any damage within 16 neighbouring bits, and all but one in 65,536 of random damage. It misses two flips that are a
 multiple of 16 bits apart. A CRC would notice those, but a check must be changed by the difference, so that damage never gets a fresh one, and that would be two CRCs for each insert. It was not built.
 
+## Tables that used to fit
+
+A table that filled 95% of a node's limit was at first refused, although it still fitted. Every draft reserved 10 bytes a row for the index, which only a delta that doubles its table needs; a new index takes 6.5.
+The difference is now reserved for deltas alone. So a whole table reserves `R + 18.6` bytes a row, against `R + 18` before. `sheaf plan` had relied on that slack for a delta's copy of the index, and now counts it.
+
 ## Cost
 
 `time_gather SHARDS ROW_BYTES CALL_SIZE 1024`, in ns an ID for the newest version. `02eaaec` and `d95a704` ran alternately on an otherwise idle AMD EPYC. *Folded* uses carry-less multiplication

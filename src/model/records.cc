@@ -58,10 +58,13 @@ void TableTally::Add(const RecordBatch& batch) {
 }
 
 uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes) {
-  constexpr uint64_t kIndexBytesPerRow = 10;  // When a delta has just doubled the table. It is usually 6.5.
+  // Ten rows have a bucket of 64 bytes, and a share of its page's counts and of the directory. A delta's
+  // index is larger, which Snapshot::IndexBytesToCopy allows for.
+  constexpr uint64_t kIndexBytesPerTenRows = 66;
   constexpr uint64_t kCheckBytes = 4;
   constexpr uint64_t kFixedBytes = 512;
-  return rows * (sizeof(uint64_t) + row_bytes + kCheckBytes + kIndexBytesPerRow) + kFixedBytes;
+  return rows * (sizeof(uint64_t) + row_bytes + kCheckBytes) + rows * kIndexBytesPerTenRows / 10 +
+         kFixedBytes;
 }
 
 }  // namespace sheaf

@@ -8,7 +8,8 @@
 namespace sheaf {
 namespace {
 
-constexpr double kSpareMemory = 1.05;  // For uneven hashing, and a delta beside a rebuild.
+constexpr double kSpareMemory = 1.05;             // For uneven hashing, and a delta beside a rebuild.
+constexpr uint64_t kCopiedIndexBytesPerRow = 10;  // That delta copies the whole index, which may grow.
 constexpr double kDiskPerLiveByte = 2.3;
 constexpr uint32_t kShardSteps = 100;  // The search goes up by a hundredth.
 
@@ -32,14 +33,20 @@ uint64_t ShardMemory(Plan plan, const std::vector<TableEntry>& tables, uint32_t 
 
 NodeSize SizeNode(Plan plan, const std::vector<TableEntry>& tables, uint32_t keep_versions) {
   NodeSize size;
+  uint64_t most_rows = 0;
   for (uint32_t shard = 0; shard < plan.shards; ++shard) {
     uint64_t stored_bytes = 0;
-    for (const TableEntry& table : tables)
+    uint64_t rows = 0;
+    for (const TableEntry& table : tables) {
       stored_bytes += RowsOn(plan, table, shard) * (sizeof(uint64_t) + table.shape.row_bytes());
+      rows += RowsOn(plan, table, shard);
+    }
+    most_rows = std::max(most_rows, rows);
     size.share_bytes = std::max(size.share_bytes, ShardMemory(plan, tables, shard));
     size.disk_bytes = std::max(size.disk_bytes, Times(kDiskPerLiveByte * keep_versions, stored_bytes));
   }
-  size.memory_bytes = Times(kSpareMemory * (keep_versions + 1), size.share_bytes);
+  size.memory_bytes =
+      Times(kSpareMemory * (keep_versions + 1), size.share_bytes) + most_rows * kCopiedIndexBytesPerRow;
   return size;
 }
 

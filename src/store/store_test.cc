@@ -336,7 +336,7 @@ TEST(Store, TwoDraftsCannotReserveTheSameMemory) {
 }
 
 TEST(Store, TheEstimateCoversATableOfAnySize) {
-  for (const size_t rows : {0, 1, 5, 75, 1000, 20'000}) {
+  for (const size_t rows : {0, 1, 5, 75, 1000, 2560, 20'000, 164'000}) {
     Node node;
     ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, rows, 64)}}));
     EXPECT_LE(node.store->usage().memory_bytes, MemoryForRows(rows, 64)) << rows;
