@@ -106,6 +106,28 @@ std::vector<Move> Solve(const Catalog& catalog, const Problem& problem) {
   });
 }
 
+// What is wrong with the seating after these moves, the worst first: unfit replicas, pairs on one machine,
+// shards with all replicas in one zone, with all but one, and so on.
+std::vector<int> FaultsAfter(const Catalog& catalog, const Problem& problem, const std::vector<Move>& moves) {
+  Holders replicas = catalog.replicas;
+  for (const auto& [seat, node] : moves) replicas[seat.shard][seat.replica] = node;
+  std::vector<int> faults(catalog.replica_count + 1);
+  for (const Mover& mover : problem.movers)
+    faults[0] += mover.is_unfit && Lists(replicas[mover.seat->shard], mover.node.info.name) ? 1 : 0;
+  for (const std::vector<std::string>& names : replicas) {
+    Nodes earlier;
+    for (const std::string& name : names) {
+      if (name.empty()) continue;
+      const NodeDescription& node = catalog.members.at(name).node;
+      const Overlap overlap = OverlapOf(node, earlier);
+      faults[1] += overlap.machine;
+      if (overlap.zone > 0) ++faults[faults.size() - overlap.zone];
+      earlier.push_back(&node);
+    }
+  }
+  return faults;
+}
+
 bool HoldsAnotherShard(const Catalog& catalog, const Move& move) {
   return std::ranges::any_of(catalog.versions, [&](const VersionRecord& version) {
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
@@ -150,9 +172,12 @@ std::optional<Move> OpenRing(const Term& term, const std::vector<Move>& ring, co
 }  // namespace
 
 void Spreader::Plan(const Term& term) {
-  const Problem problem = IsAnyCrowded(term.catalog) ? Pose(term) : Problem();
+  const Problem problem = Pose(term);
   const uint64_t checksum = ChecksumOf(problem);
-  if (std::exchange(planned_for_, checksum) != checksum) plan_ = Solve(term.catalog, problem);
+  if (std::exchange(planned_for_, checksum) == checksum) return;
+  plan_ = Solve(term.catalog, problem);
+  // Where a deal is not exact, two seatings may each look better than the other.
+  if (FaultsAfter(term.catalog, problem, plan_) >= FaultsAfter(term.catalog, problem, {})) plan_.clear();
 }
 
 void Spreader::Step(Term& term, const std::function<bool(uint32_t shard)>& is_settled) {

@@ -251,6 +251,25 @@ TEST(Spreading, AnySeatingBecomesTheBestWithNoCopyFewerAndThenStays) {
   }
 }
 
+// Here a deal is not exact: replicas must share machines, kernels share names, or a machine has two zones.
+TEST(Spreading, MovesEndOnAnyMachines) {
+  Random random(4);
+  for (int round = 0; round < 60; ++round) {
+    const auto cluster = RandomlySeated(random, 1);
+    for (auto& [name, node] : cluster->nodes) {
+      node.description.machine = Cat(random.Below(3));
+      if (round % 3 != 0) node.description.info.zone = node.description.machine;
+      if (round % 3 == 1) node.description.boot = Cat(random.Below(8));
+    }
+    cluster->SetMemory(10, round % 2 == 0 ? 15 : 25);
+    cluster->WithdrawWishes();
+    cluster->RunWithAllCopies(10s);
+    const int writes = cluster->writes;
+    cluster->Run(5s);
+    EXPECT_EQ(cluster->writes, writes) << round;
+  }
+}
+
 TEST(Spreading, WithNoSpareTwoNodesExchangeSeats) {
   Seated cluster({"aaa", "abc", "abc", "abc"});
   cluster.SetMemory(10, 25);
@@ -286,6 +305,17 @@ TEST(Spreading, ANewLeaderGoesOnWithAChain) {
   cluster.nodes["spare"].stalled = false;
   cluster.RunWithAllCopies(10s);
   EXPECT_THAT(cluster.Zones(), UnorderedElementsAre("aab", "aac"));
+  EXPECT_EQ(cluster.CountMoves(), 2);
+}
+
+TEST(Spreading, AChainFillsADeadReplicasSeatThoughNoShardIsCrowded) {
+  Seated cluster({"aaa", "aaa"});
+  cluster.AddNode("spare", "a").description.machine = "s0r0";
+  cluster.WithdrawWishes();
+  cluster.Run(3s);
+  cluster.nodes["s0r2"].running = false;
+  cluster.RunWithAllCopies(15s);
+  EXPECT_FALSE(SeatsByNode(cluster.Saved()).contains("s0r2"));
   EXPECT_EQ(cluster.CountMoves(), 2);
 }
 
