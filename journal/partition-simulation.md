@@ -50,7 +50,7 @@ review in routers may be worth trying on a lossy network.
 
 ## Planted bugs
 
-`experiments/read-seam/plant_bugs.py` runs 50 seeds, then 300, then 2,000. All 23 are caught. The 300 seeds of `make test` catch all but two, which `LeaseTest` covers.
+`experiments/read-seam/plant_read_bugs.py` runs 50 seeds, then 300, then 2,000. All 23 are caught. The 300 seeds of `make test` catch all but two, which `LeaseTest` covers.
 
 | Bug | Seeds that fail | As |
 |---|---|---|

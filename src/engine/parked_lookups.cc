@@ -45,14 +45,16 @@ Status NoSuchVersion(const Routes& routes, const PendingLookup& lookup) {
 
 }  // namespace
 
-void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now, std::vector<Answered>& answered) {
+void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now,
+                         std::vector<Answered>& answered) {
   const VersionPtr newest = routes.Newest();
   const bool hopeless =
       (newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number()) ||
       (lookup.exact.number != 0 && lookup.exact.number <= routes.released);
   if (hopeless || parked_ids_ > kMaxParkedIds) {
-    AnswerPtr answer = FailedAnswer(
-        hopeless ? NoSuchVersion(routes, lookup) : Status(Code::kOverloaded, "too many lookups wait for a version"));
+    AnswerPtr answer =
+        FailedAnswer(hopeless ? NoSuchVersion(routes, lookup)
+                              : Status(Code::kOverloaded, "too many lookups wait for a version"));
     return answered.push_back({std::move(lookup), std::move(answer)});
   }
   if (lookup.sought_since == Time()) lookup.sought_since = now;

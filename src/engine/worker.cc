@@ -15,7 +15,8 @@ struct Worker::Parts {
   BatchRunner runner;
 };
 
-Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop, const Options& options)
+Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop,
+               const Options& options)
     : dozes_(options.owns_loop),
       loop_(std::move(loop)),
       parts_(std::make_unique<Parts>(*this, host, views, options)) {}

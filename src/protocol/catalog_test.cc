@@ -45,7 +45,7 @@ TEST(Supersedes, RefusesOldLeadersAndOtherClusters) {
   EXPECT_FALSE(Supersedes({{2, 2}, {3, 99}, 0, 9, 9}, held));
   EXPECT_FALSE(Supersedes({{}, {3, 99}, 0, 9, 9}, held));
   EXPECT_TRUE(Supersedes(held, {{}, {3, 99}, 0, 0, 0}));
-  EXPECT_TRUE(Supersedes(held, {{2, 2}, {3, 99}, 0, 0, 1})) << "that cluster has published nothing";
+  EXPECT_FALSE(Supersedes(held, {{2, 2}, {3, 99}, 0, 0, 1})) << "though that cluster has published nothing";
 }
 
 TEST(MayReplace, RefusesANewerCatalogThatDoesNotFollowUntilItsHistoryIsDiscarded) {

@@ -1,7 +1,7 @@
 """Plants one bug at a time in the read path, and fails unless the partition simulation catches each.
 
 Run it from the repository's root, on a clean tree, with a configured build folder and any words that select
-bugs by name: plant_bugs.py build/dev lease. It edits the sources in place and restores them.
+bugs by name: plant_read_bugs.py build/dev lease. It edits the sources in place and restores them.
 """
 
 import re
