@@ -100,6 +100,7 @@ class Leader::Impl {
   Fleet& fleet() { return term_.fleet; }
   Term& term() { return term_; }
   bool has_proof() const { return proof_.held(); }
+  bool HasTakenOver() const { return term_.saved || state_.IsStalled(); }
 
  private:
   template <class Part, class Message>
@@ -284,6 +285,7 @@ std::optional<EtcdRecord> Leader::TakeWrite() { return impl_->TakeWrite(); }
 Uid Leader::founding() const { return impl_->founding(); }
 LeaderNotice Leader::NoticeFrom(const std::string& address) const { return impl_->NoticeFrom(address); }
 void Leader::OnSaved(Time now) { impl_->OnSaved(now); }
+bool Leader::HasTakenOver() const { return impl_->HasTakenOver(); }
 Result<ClusterStatus> Leader::GetStatus() const { return impl_->GetStatus(); }
 
 std::vector<NodeInfo> Leader::LaggingRouters() const { return impl_->LaggingRouters(); }

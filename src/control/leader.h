@@ -80,6 +80,9 @@ class Leader {
   std::optional<int64_t> NodesUnixSeconds() const;
   std::optional<std::string> WhyMakeWay() const;
 
+  // Whether its election is over: it has proved its catalog, or has waited in vain for witnesses.
+  bool HasTakenOver() const;
+
   // Unlike kGetStatus, this goes by reports that may be two seconds old. kUnavailable just after an election.
   Result<ClusterStatus> GetStatus() const;
 
