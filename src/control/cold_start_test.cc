@@ -141,6 +141,19 @@ TEST(ColdStartBeforeAnyVersion, MovesTheNumberUnlessItIs1) {
   }
 }
 
+TEST(ColdStartBeforeAnyVersion, MovesEvenThatOneIfAReaderHasHadAVersionOfThisCluster) {
+  for (const bool is_ours : {false, true}) {
+    TestCluster cluster(1);
+    ASSERT_TRUE(cluster.Call<KeepVersions>(kKeepVersions, KeepVersions{5}).ok());
+    cluster.nodes["s0r0"].vitals = {.seen_by_readers = 3,
+                                    .seen_in = is_ours ? cluster.Saved().stamp.cluster : Uid{7, 7},
+                                    .named_by_readers = 1};
+    cluster.Run(2s);
+    const uint64_t first = *cluster.Publish(TestCluster::Replace("one"));
+    EXPECT_TRUE(is_ours ? first > kSkippedAtLoss : first == 1) << first;
+  }
+}
+
 TEST_F(ColdStart, NoRestoreGivesANumberAgainThoughNoReaderSpeaks) {
   const Moment moment = Snapshot();
   uint64_t highest = *Publish(Replace("lost"));

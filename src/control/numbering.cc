@@ -24,6 +24,13 @@ uint64_t MedianUnixMs(const Term& term) {
   return clocks.empty() ? 0 : clocks[(clocks.size() - 1) / 2];
 }
 
+void ForEachVitals(const Term& term, const auto& visit) {
+  for (const auto& [name, node] : term.fleet.nodes()) {
+    if (node.report) visit(node.report->vitals);
+  }
+  for (const auto& [name, router] : term.fleet.routers()) visit(router.last.vitals);
+}
+
 }  // namespace
 
 uint64_t DrawSkip(Term& term) { return (2 + term.random.Below(kMostStepsAtLoss)) * kSkippedAtLoss; }
@@ -39,6 +46,13 @@ void SkipToFreshNumber(Term& term, Catalog& catalog) {
 
 void GuardDeltasAfterLostVersions(Term& term, const Outsiders& outsiders) {
   Catalog& catalog = term.catalog;
+  if (catalog.next_number == 1) {
+    bool had_versions = false;
+    ForEachVitals(term, [&](const Vitals& vitals) {
+      had_versions |= vitals.seen_by_readers > 0 && vitals.seen_in == catalog.stamp.cluster;
+    });
+    if (had_versions && !catalog.stamp.cluster.empty()) SkipToFreshNumber(term, catalog);
+  }
   if (catalog.resumed_at >= catalog.skipped_to) return;
   const NumberSet skipped = catalog.Skipped();
   const auto named = [&](uint64_t number) {
@@ -49,16 +63,12 @@ void GuardDeltasAfterLostVersions(Term& term, const Outsiders& outsiders) {
   const auto seen = [&](uint64_t number) {
     named(number < catalog.next_number ? number : catalog.skipped_from);
   };
-  const auto heed = [&](const Vitals& vitals) {
+  ForEachVitals(term, [&](const Vitals& vitals) {
     named(vitals.named_skipped);
     // A server may have yet to hear of the skip, or be of an older release.
     named(vitals.named_by_readers);
     if (vitals.seen_in == catalog.stamp.cluster) seen(vitals.seen_by_readers);
-  };
-  for (const auto& [name, node] : term.fleet.nodes()) {
-    if (node.report) heed(node.report->vitals);
-  }
-  for (const auto& [name, router] : term.fleet.routers()) heed(router.last.vitals);
+  });
   for (const auto& [name, node] : outsiders.nodes()) {
     if (node.refusal.code() == kOtherHistory) seen(node.stamp.published);
   }

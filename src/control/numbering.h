@@ -19,7 +19,8 @@ uint64_t FreshNumber(Term& term, uint64_t next);
 void SkipToFreshNumber(Term& term, Catalog& catalog);
 
 // A reader or a node that names a skipped number shows that versions were lost. Deltas to tables that have
-// not changed since then need their base. Nobody can check such a claim, so it has no other effect.
+// not changed since then need their base. Nobody can check such a claim, so it has no other effect, but for
+// one: a local cluster keeps its first number, 1, through a cold start only if no reader has had a version.
 void GuardDeltasAfterLostVersions(Term& term, const Outsiders& outsiders);
 
 }  // namespace sheaf
