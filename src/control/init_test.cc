@@ -176,8 +176,10 @@ TEST_F(Founding, TheFirstNumberComesFromTheNodesClocks) {
 TEST_F(Founding, ADrainFromBeforeTheFirstPublishOutlastsEtcd) {
   AddNode("spare");
   Run(1s);
+  const ChangeNode drain{"s0r0", NodeAction::kDrain};
+  ASSERT_FALSE(CallOnce(kChangeNode, drain).ok()) << "only etcd would have it";
   ASSERT_TRUE(RunInit().ok());
-  ASSERT_TRUE(CallOnce(kChangeNode, ChangeNode{"s0r0", NodeAction::kDrain}).ok());
+  ASSERT_TRUE(CallOnce(kChangeNode, drain).ok());
   EraseEtcd();
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   EXPECT_FALSE(Holds("s0r0", 1, 0));

@@ -131,3 +131,6 @@ def test_a_copy_does_not_disturb_the_next_publish(live: Cluster, copy: Cluster) 
     rows = {"t": new_rows(range(10))}
     assert live.publish(rows, "--delta") == 2
     live.assert_serves(2, rows)
+    for cluster in (live, copy):  # Each router has kept to its own leader.
+        heard = [router["address"] for router in cluster.status()["routers"] if router["state"] == "up"]
+        assert heard == [cluster.processes()["router-0"]["address"]]
