@@ -198,8 +198,13 @@ void ControllerService::SetFounding(const Uid& founding) {
 void ControllerService::ReportRefusals() {
   std::vector<ForeignNode> refused;
   for (const Refusal& refusal : security_.identity().RecentRefusals()) {
-    if (refusal.kind == Refusal::Kind::kAnotherCluster && refusal.peer.role != Role::kClient)
-      refused.push_back({refusal.peer.name, refusal.why});
+    if (refusal.kind != Refusal::Kind::kAnotherCluster || refusal.peer.role == Role::kClient) continue;
+    refused.push_back({refusal.peer.name, refusal.why});
+    if (refusal.peer.cluster.DescendsFrom(leader_->founding())) {
+      refused.back().why +=
+          ", from which the first was restored: unless that was a rehearsal, keep the nodes' disks and erase "
+          "etcd";
+    }
   }
   leader_->OnRefused(std::move(refused));
 }

@@ -10,10 +10,10 @@
 #include "control/models.h"
 #include "control/placement.h"
 #include "control/proof.h"
-#include "control/restore.h"
 #include "control/retention.h"
 #include "control/seating.h"
 #include "control/witnesses.h"
+#include "protocol/restored_catalog.h"
 
 namespace sheaf {
 namespace {
@@ -249,11 +249,8 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   }
   std::vector<std::string> warnings = term.fleet.NameClashes();
   if (!term.saved || !recovery.awaited.empty()) warnings.push_back(DescribeAwaited(recovery.awaited));
-  if (!recovery.awaited_founding.empty()) {
-    warnings.push_back(DescribeRestore(recovery.awaited_founding));
-  } else if (catalog.stamp.cluster.empty()) {
-    warnings.emplace_back(kNotFounded);
-  }
+  if (!recovery.awaited_founding.empty() || catalog.stamp.cluster.empty())
+    warnings.push_back(DescribeUnfounded(recovery.awaited_founding));
   for (const OtherHistory& history : recovery.other_histories) {
     warnings.push_back(Cat("another history, ", history.id, ", reached version ", history.version,
                            " and is kept on ", JoinNames(history.nodes), ": see sheaf recover"));

@@ -3,6 +3,7 @@
 #include "control/history.h"
 #include "control/numbering.h"
 #include "control/restore.h"
+#include "protocol/restored_catalog.h"
 
 namespace sheaf {
 namespace {
@@ -42,7 +43,8 @@ Status ApplyInit(Term& term, const Init& request) {
   SHEAF_TRY(CheckBlank(catalog));
   SHEAF_TRY(CheckDisksAreEmpty(term.fleet));
   if (request.restore) return AwaitRestore(term);
-  if (!catalog.awaited_founding.empty()) return {Code::kConflict, DescribeRestore(catalog.awaited_founding)};
+  if (!catalog.awaited_founding.empty())
+    return {Code::kConflict, DescribeUnfounded(catalog.awaited_founding)};
   SHEAF_TRY(CheckSeatsAreTaken(term));
   catalog.stamp.cluster = Uid::New(term.random);
   if (!request.from_one) {

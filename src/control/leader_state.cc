@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/fitness.h"
+#include "protocol/restored_catalog.h"
 
 namespace sheaf {
 namespace {
@@ -43,7 +44,7 @@ bool LeaderState::SurelyLeads() const { return term.now() < lease_end; }
 bool LeaderState::MayBeOutwaited() const { return term.now() - kDeposedLeaderLingers >= lease_end; }
 
 std::string LeaderState::WhyNotReady() const {
-  if (HasPicture() && AwaitsInit()) return kNotFounded;
+  if (HasPicture() && AwaitsInit()) return DescribeUnfounded(term.catalog.awaited_founding);
   const std::vector<std::string> awaited = HasPicture() ? proof.Awaited() : std::vector<std::string>();
   std::string why = DescribeAwaited(awaited);
   for (const std::string& name : awaited) {

@@ -15,11 +15,6 @@ Status AwaitRestore(Term& term) {
   return {};
 }
 
-std::string DescribeRestore(const Uid& founding) {
-  return Cat("a restore is under way: stamp each restored folder with sheaf restore --id ", founding,
-             " DATA_DIR, and start its node");
-}
-
 void FinishRestore(Term& term, const Catalog& found, Catalog& catalog) {
   catalog.just_restored = false;
   if (catalog.next_number == found.next_number) SkipToFreshNumber(term, catalog);

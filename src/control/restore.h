@@ -14,9 +14,6 @@ namespace sheaf {
 // For the blank term.catalog. A repeat keeps the founding.
 Status AwaitRestore(Term& term);
 
-// For refusals and warnings, until the restore has ended.
-std::string DescribeRestore(const Uid& founding);
-
 // For the first save of a catalog that is just_restored, and was `found` so. The lost history may have ended
 // its drafts, given its next numbers and changed any table.
 void FinishRestore(Term& term, const Catalog& found, Catalog& catalog);

@@ -124,7 +124,7 @@ TEST_F(Restore, ItsFoundingOutlastsARepeatAnElectionAndAPlainInit) {
   for (const char* name : {"s0r0", "s0r1", "s0r2"}) Wipe(name);
   Run(5s);
   EXPECT_THAT(Call<Empty>(kInit, Init()), FailsWith(Code::kConflict, founding.ToString()));
-  EXPECT_FALSE(Publish(Replace("two")).ok());
+  EXPECT_THAT(Publish(Replace("two")), FailsWith(Code::kUnavailable, founding.ToString()));
   EXPECT_TRUE(Saved().stamp.cluster.empty());
 }
 

@@ -8,6 +8,7 @@
 
 #include "config/cluster_config.h"
 #include "net/rpc_client.h"
+#include "protocol/restored_catalog.h"
 
 namespace sheaf {
 namespace {
@@ -61,7 +62,8 @@ class Controllers {
 }  // namespace
 
 Status CheckKnowsVersions(const ClusterStatus& status) {
-  return status.cluster.empty() ? Status(Code::kUnavailable, kNotFounded) : Status();
+  if (!status.cluster.empty()) return {};
+  return {Code::kUnavailable, DescribeUnfounded(status.recovery.awaited_founding)};
 }
 
 Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfig& cluster,

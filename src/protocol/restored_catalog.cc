@@ -1,5 +1,7 @@
 #include "protocol/restored_catalog.h"
 
+#include "protocol/admin_messages.h"
+
 namespace sheaf {
 namespace {
 
@@ -18,6 +20,12 @@ Status Refound(Catalog& catalog, const Uid& founding) {
   catalog.just_restored = true;
   catalog.level = kHighestLevel;  // An older release would drop those two fields.
   return {};
+}
+
+std::string DescribeUnfounded(const Uid& awaited_founding) {
+  if (awaited_founding.empty()) return kNotFounded;
+  return Cat("a restore is under way: stamp each restored folder with sheaf restore --id ", awaited_founding,
+             " DATA_DIR, and start its node");
 }
 
 }  // namespace sheaf

@@ -9,4 +9,7 @@ namespace sheaf {
 // kConflict if it has been in use under that founding.
 Status Refound(Catalog& catalog, const Uid& founding);
 
+// What to do about a leader that has no cluster yet, given its Catalog::awaited_founding.
+std::string DescribeUnfounded(const Uid& awaited_founding);
+
 }  // namespace sheaf

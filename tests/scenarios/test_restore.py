@@ -13,7 +13,7 @@ import sheaf
 from sheaf.client import LookupPath
 from tests.checker.service import eventually
 from tests.interfaces.grpc_caller import load_messages
-from tests.scenarios.restoring import restore, stamp, take_snapshots
+from tests.scenarios.restoring import draw_founding, put_back, restore, stamp, stamp_all, take_snapshots
 from tests.scenarios.support import EITHER_MODEL, Cluster, Table, assert_refused, new_rows, replicas
 
 IDS = range(40)
@@ -88,6 +88,18 @@ def roll_back(cluster: Cluster, version: int) -> int:
     return int(cluster.ask("rollback", "--to", version).json()["version"])
 
 
+def change_etcd(cluster: Cluster, change: Callable[[str], None]) -> None:
+    cluster.kill(*cluster.control_plane())
+    for name in cluster.names("etcd"):
+        change(name)
+    cluster.start(*cluster.control_plane())
+
+
+def warnings_of(cluster: Cluster) -> str:
+    reply = cluster.ask("status")
+    return "\n".join(reply.json()["warnings"]) if reply.code == "ok" else ""
+
+
 @EITHER_MODEL
 def test_running_readers_follow_every_restore_and_keep_their_floor(unstarted: Cluster) -> None:
     cluster = unstarted
@@ -150,6 +162,7 @@ def test_a_node_that_was_left_out_holds_no_reader_back_and_joins_once_it_is_wipe
 def test_snapshots_of_different_moments_keep_the_only_version_that_they_have_whole(
     unstarted: Cluster,
 ) -> None:
+    """Even beside the old etcd, by whose catalog that version is retired."""
     cluster, old = unstarted, {"t": new_rows(range(100))}
     cluster.up("--shards", 2, "--routers", 1, "--router-threads", 1)
     whole = cluster.publish(old, "--lanes", 1)
@@ -161,12 +174,61 @@ def test_snapshots_of_different_moments_keep_the_only_version_that_they_have_who
     cluster.configure({"controller": "keep_versions = 1\nretire_after_s = 1"})
     cluster.ask("keep-versions", "--set", 1).json()
     assert eventually(lambda: cluster.status()["retained"] == [torn])
+    change_etcd(cluster, cluster.back_up)
 
-    restore(cluster, cluster.names("shard"))
+    put_back(cluster, nodes := cluster.names("shard"))
+    stamp_all(cluster, draw_founding(cluster), nodes)
+    change_etcd(cluster, cluster.restore)
+    cluster.start(*nodes)
+    assert eventually(lambda: warnings_of(cluster).count("erase etcd") >= len(nodes)), cluster.status()
+    change_etcd(cluster, cluster.wipe)
 
-    assert eventually(lambda: not cluster.status()["awaited"])
+    assert eventually(lambda: (status := cluster.status())["leader"] and not status["awaited"])
     assert not eventually(lambda: cluster.status()["retained"] != [whole, torn], 5)
     cluster.assert_serves(roll_back(cluster, whole), old)
+
+
+def test_status_shows_a_mistyped_id_and_a_second_stamp_mends_it(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up(*SHAPE, "--insecure")
+    kept = cluster.publish({"t": (rows := new_rows(IDS))})
+    take_snapshots(cluster, NODES)
+    publish_to(readers := every_reader(cluster), cluster)
+    put_back(cluster, NODES)
+    founding = draw_founding(cluster)
+    stamp_all(cluster, AN_ID, NODES)
+    cluster.start(*NODES)
+
+    assert eventually(lambda: AN_ID in cluster.status()["cluster"])
+    assert eventually(lambda: all(each in warnings_of(cluster) for each in (AN_ID, f"--id {founding}")))
+    assert "run sheaf init" not in warnings_of(cluster)
+
+    cluster.kill(*NODES)
+    stamp_all(cluster, founding, NODES)
+    cluster.start(*NODES)
+    await_rows(readers, roll_back(cluster, kept), rows)
+
+
+def test_readers_that_outlive_an_unstamped_restore_to_before_version_1_get_a_higher_number(
+    unstarted: Cluster,
+) -> None:
+    cluster = unstarted
+    cluster.up(*SHAPE, "--insecure")
+    cluster.kill(*(servers := cluster.names("controller", "etcd", "shard")))
+    for name in (disks := cluster.names("etcd", "shard")):
+        cluster.back_up(name)
+    cluster.up()
+    rows = new_rows(IDS)
+    assert cluster.publish({"t": rows}) == 1
+    await_rows(readers := every_reader(cluster), 1, rows)
+
+    cluster.kill(*servers)
+    for name in disks:
+        cluster.restore(name)
+    cluster.start(*servers)
+
+    assert eventually(lambda: cluster.ask("recover").json()["next_version"] > 1)
+    publish_to(readers, cluster)
 
 
 def test_the_commands_refuse_what_is_no_restore_and_change_nothing(

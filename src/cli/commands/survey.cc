@@ -132,6 +132,10 @@ Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optio
   if (!from_nodes.ok()) return Error(unknown.code(), why, "; ", from_nodes.status().message());
   from_nodes->warnings.push_back(
       Cat("this is what the shard nodes say, and nothing can be published: ", why));
+  if (from_leader.ok()) {
+    from_nodes->recovery.foreign = from_leader->recovery.foreign;
+    for (const ForeignNode& node : from_leader->recovery.foreign) from_nodes->warnings.push_back(node.why);
+  }
   return from_nodes;
 }
 
