@@ -55,7 +55,7 @@ More chance takes more digits, or numbers that run ahead of the clock, and then 
 | Servers are told the skipped runs | Otherwise one caller's absurd floor hides the others' again. |
 | The leader still reads the highest number seen and named | Older servers send only those, and they arrive before a router can have heard of the skip. |
 | A leader gives live witnesses that have caught up 2 s to promise | Otherwise a restarted one that syncs faster makes a cold start of a failover. |
-| No jump while the next number is 1 | A new local cluster's first version is promised to be 1. Snapshots from before it can therefore reuse numbers. |
+| No jump while the next number is 1 | A new local cluster's first version is promised to be 1. Snapshots from before it can therefore reuse numbers. A router and clients that outlived such a restore failed every lookup of the second version 1, with no warning in `status`. So a reader's view of this founding now makes the jump after all; a false one costs only the 1. |
 | A cold start leaves the highest published number alone | A proposed draft goes on with its lower number. So after an unannounced restore, readers of lost versions fail until the next publish. |
 
 Inodes and file times were not tried as a sign of a restore: a snapshot of a block device keeps both.
