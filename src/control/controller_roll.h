@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,8 @@ struct ControllerNote {
   std::vector<std::string> strays;       // shard nodes that keep calling it, and so do not reach the leader
   uint32_t level = kLowestServerLevel;   // its highest
   std::map<std::string, Uid> foundings;  // of the strays that have one
-  SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays, level, foundings)
+  std::optional<bool> has_taken_over;    // as in Leader; an older release does not say
+  SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays, level, foundings, has_taken_over)
 
   bool operator==(const ControllerNote&) const = default;
 };

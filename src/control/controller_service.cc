@@ -24,6 +24,7 @@ constexpr Duration kHurryInterval = 20ms;
 constexpr Duration kRouterTimeout = 2s;
 constexpr Duration kNoticeInterval = 3s;
 constexpr Duration kRollInterval = 1s;
+constexpr Duration kRollIntervalAtStart = 100ms;
 constexpr Duration kEtcdCheckInterval = 30s;
 
 constexpr std::array<std::pair<uint16_t, Rights>, 19> kRoutes = {{
@@ -146,17 +147,22 @@ void ControllerService::KeepRoll(const std::stop_token& stop, ControllerNote own
       if (const auto unix_s = leader_ ? leader_->NodesUnixSeconds() : std::nullopt)
         self_check_.OnNodesClock(*unix_s, Now());
       self_check_.Describe(TakeVitals(security_), Now(), own);
+      own.has_taken_over = leader_ && leader_->HasTakenOver();
     });
+    Duration pause = kRollInterval;
     own.troubles.insert(own.troubles.end(), etcd_troubles.begin(), etcd_troubles.end());
     if (Result<std::vector<ControllerNote>> notes = roll.Exchange(own); notes.ok()) {
-      loop_.Call([&] { OnRoll(*std::move(notes)); });
+      loop_.Call([&] {
+        OnRoll(*std::move(notes));
+        if (!has_seen_takeover_) pause = kRollIntervalAtStart;
+      });
       if (options_.check_etcd && Now() >= check_etcd_at) {
         check_etcd_at = Now() + kEtcdCheckInterval;
         const std::vector<std::string> before = std::exchange(etcd_troubles, options_.check_etcd());
         if (etcd_troubles != before && !etcd_troubles.empty()) LogWarning(JoinNames(etcd_troubles));
       }
     }
-    std::condition_variable_any().wait_for(lock, stop, kRollInterval, [] { return false; });
+    std::condition_variable_any().wait_for(lock, stop, pause, [] { return false; });
   }
 }
 
@@ -169,6 +175,7 @@ void ControllerService::OnRoll(std::vector<ControllerNote> notes) {
     reachability_->SetPeers(std::move(controllers));
   }
   roll_ = std::move(notes);
+  for (const ControllerNote& note : roll_) has_seen_takeover_ |= note.has_taken_over.value_or(true);
   if (!leader_) return;
   leader_->OnControllers(roll_);
   if (const std::optional<std::string> why = leader_->WhyMakeWay()) leadership_->MakeWay(*why);
@@ -183,7 +190,10 @@ Status ControllerService::NotLeader() const {
 Status ControllerService::Ready() const {
   const Status standing = leadership_->standing();
   if (standing.code() != Code::kConflict) SHEAF_TRY(standing);
-  return reachability_ != nullptr ? reachability_->Check() : Status();
+  if (reachability_ == nullptr) return {};
+  SHEAF_TRY(reachability_->Check());
+  if (has_seen_takeover_) return {};
+  return {Code::kUnavailable, "a leader has yet to be elected, or to hear from the witnesses"};
 }
 
 Result<ClusterStatus> ControllerService::GetStatus() const {

@@ -23,7 +23,9 @@ class ControllerService {
   ControllerService(EventLoop& loop, const Security& security, KvStore& kv, ControlOptions options);
   ~ControllerService();
 
-  // Before Listen. Readiness then waits until others reach the controller. `reachability` must outlive it.
+  // Before Listen. Readiness then waits until others reach the controller, and until the election that its
+  // restart may have caused is over: a witness that restarts meanwhile can make that a cold start.
+  // `reachability` must outlive it.
   void AwaitArrival(Reachability& reachability);
   // Starts to serve and to campaign.
   Status Listen(const std::string& address);
@@ -59,6 +61,7 @@ class ControllerService {
   // The loop's thread only.
   std::optional<Leader> leader_;
   std::vector<ControllerNote> roll_;
+  bool has_seen_takeover_ = false;
   Uid founding_;
   EventLoop::Timer timer_;
   Time last_tick_;

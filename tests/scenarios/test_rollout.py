@@ -235,3 +235,13 @@ def test_a_cold_start_with_no_leader_and_an_open_draft_comes_up_and_the_last_sta
     orchestrator.start(controllers[0])
     assert eventually(lambda: cluster.lookup({"t": [7]}, "--direct", *DEADLINE).json()["in_doubt"])
     orchestrator.await_ready(nodes[0], routers[0], controllers[0])
+
+
+def test_a_roll_beside_a_dead_witness_makes_no_cold_start(orchestrator: Orchestrator) -> None:
+    """It would, if a witness were restarted during the election."""
+    cluster = orchestrator.up("--shards", 1, "--routers", 1)
+    cluster.publish({"t": new_rows(range(10))})
+    dead, *alive = replicas(0)
+    orchestrator.stop(dead)
+    orchestrator.roll(cluster.status()["leader"], *alive)
+    assert cluster.publish({"t": new_rows(range(10))}) == 2
