@@ -26,6 +26,11 @@ std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report)
       add(version->holders, copy.shard);
       add(version->released, copy.shard);
     }
+    for (const DraftRecord& draft : term.in_force->drafts) {
+      if (!draft.candidate || draft.candidate->manifest.identity != copy.identity) continue;
+      for (const Holders* group : {&draft.holders, &draft.candidate->holders, &draft.candidate->released})
+        add(*group, copy.shard);
+    }
   }
   for (const DraftReport& open : report.drafts) {
     if (const DraftRecord* draft = term.in_force->FindDraft(open.draft)) add(draft->holders, open.shard);
@@ -33,12 +38,13 @@ std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report)
   return absent;
 }
 
-bool AreWitnessesLost(const Term& term) {
+bool AreWitnessesLost(const Term& term, Duration lacked_proof_for) {
   const auto may_count = [&](const WitnessId& witness) {
     return term.fleet.IsUp(witness.name) ? IsLiveWitness(term, *term.in_force, witness)
                                          : !IsAbsent(term, witness.name);
   };
-  return term.in_force && !HasMajority(*term.in_force, may_count);
+  return term.in_force &&
+         (lacked_proof_for > term.options.replace_after || !HasMajority(*term.in_force, may_count));
 }
 
 }  // namespace sheaf

@@ -13,7 +13,8 @@ namespace sheaf {
 // silent for long enough to lose a seat.
 std::set<std::string> FindAbsentPeers(const Term& term, const Heartbeat& report);
 
-// Whether those that are neither wiped nor silent for that long are no majority.
-bool AreWitnessesLost(const Term& term);
+// Whether those that are neither wiped nor silent for that long are no majority, or the leader has lacked
+// proof for that long, as after a cold start without one of them.
+bool AreWitnessesLost(const Term& term, Duration lacked_proof_for);
 
 }  // namespace sheaf

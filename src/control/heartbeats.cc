@@ -106,7 +106,7 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
         return false;
       }
       answer.absent_peers = FindAbsentPeers(term_, *report);
-      answer.witnesses_lost = AreWitnessesLost(term_);
+      answer.witnesses_lost = AreWitnessesLost(term_, proof_.LackedFor());
       if (is_behind) answer.catalog = proof_.in_force_bytes();
       feed_.Follow(term_.in_force);
       feed_.Shorten(*report, proof_.pending(), answer);

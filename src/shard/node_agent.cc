@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kDeclareInterval = 500ms;
 constexpr Duration kReturnInterval = 100ms;
-// Even behind two controllers that do not answer.
-constexpr Duration kTimeToFindLeader = (2 * kHeartbeatTimeout) + kHeartbeatHold;
 constexpr Duration kLoadRetryPause = 1s;
 // For a record that cannot be read, on a disk that otherwise works.
 constexpr Duration kUnreadPatience = 10s;
@@ -442,10 +440,9 @@ Status NodeAgent::CheckReturned() const {
   const auto is_former_disk = [&](const WitnessId& id) {
     return id.name == context_.name() && id.disk != witness_.report().synced.disk;
   };
-  const bool may_have_leader = link_.vouched() || context_.host.Now() - started_at_ < kTimeToFindLeader;
-  if (may_have_leader && !link_.witnesses_lost() && witness_.unread().ok() &&
+  if (!link_.witnesses_lost() && witness_.unread().ok() &&
       std::ranges::any_of(catalog.witnesses, is_former_disk))
-    return Error(Code::kUnavailable, "the leader has yet to replace its former disk as a witness");
+    return Error(Code::kUnavailable, "a leader has yet to replace its former disk as a witness");
   return context_.options.check_reached(catalog);
 }
 

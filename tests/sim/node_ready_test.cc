@@ -149,21 +149,22 @@ TEST_F(NodeReadyTest, ASilentPeersVersionIsAwaitedUntilALeaderCallsItAbsentAndAg
   EXPECT_EQ(Read(0, version), "1001");
 }
 
-TEST_F(NodeReadyTest, AWitnessWithANewDiskWaitsToBeReplacedIfThatCanHappen) {
+TEST_F(NodeReadyTest, AWitnessWithANewDiskWaitsUntilALeaderReplacesItOrSaysThatItCannot) {
   StartLeader();
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 0));
   const std::vector<std::function<void()>> ends = {[&] { control_.catalog.witnesses = {{"b", {9, 9}}}; },
-                                                   [&] { witnesses_lost_ = true; },
-                                                   [&] { vouches_ = false; }};
+                                                   [&] { witnesses_lost_ = true; }};
   for (const auto& end : ends) {
-    vouches_ = true;
     witnesses_lost_ = false;
     control_.catalog.witnesses = {{"a", {9, 9}}};
     TellAll();
     simulator_.RunFor(kAmpleTime);
-    Restart(0);
-    EXPECT_THAT(WhyUnready(0), HasSubstr("former disk"));
+    for (const bool has_proof : {false, true}) {
+      vouches_ = has_proof;
+      Restart(0);
+      EXPECT_THAT(WhyUnready(0), HasSubstr("former disk"));
+    }
     end();
     TellAll();
     EXPECT_TRUE(BecomesReady(0)) << WhyUnready(0);
