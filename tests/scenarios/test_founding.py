@@ -74,7 +74,7 @@ def test_empty_nodes_found_no_second_cluster_although_they_are_each_others_seeds
 
     cluster.start(*replicas(0))
     assert eventually(lambda: cluster.status()["version"] == 1)
-    assert cluster.publish({"t": new_rows(range(10))}) > 1
+    assert cluster.publish({"t": new_rows(range(10))}) > 10**12
 
 
 def test_an_erased_local_cluster_is_founded_anew_and_repeats_no_number(unstarted: Cluster) -> None:

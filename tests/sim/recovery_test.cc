@@ -437,14 +437,16 @@ TEST_P(RecoveryTest, ABlankNodeTakesNoForeignSeedsCatalog) {
   Start({seated[0], seated[1]});
   Wait();
   EXPECT_THAT(Node(seated[1]).agent().catalog().stamp.cluster, testing::AnyOf(Uid(), ours));
-  if (alone) {  // A node with another name's disk answers no peer, so it gets an empty one.
-    Destroy(seated[0]);
-    world_->checker.SetForeign(seated[0], false);
-    Start({seated[0], seated[2]});
-  }
+  if (alone) Start({seated[2]});
   for (const auto& controller : world_->controllers) controller->Start();
   Wait();
   EXPECT_EQ(Node(seated[1]).agent().catalog().stamp.cluster, ours);
+  if (alone) {  // A node with another name's disk answers no peer, so most witnesses cannot bear it out.
+    Destroy(seated[0]);
+    world_->checker.SetForeign(seated[0], false);
+    Start({seated[0]});
+    Wait();
+  }
   EXPECT_EQ(Node(seated[1]).agent().Ready().ToString(), "ok");
 }
 
