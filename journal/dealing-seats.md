@@ -66,7 +66,10 @@ machine. Now the rest of a plan is kept while nothing else changes, and a pass t
   fall silent up to a second apart, and were still replaced one at a time. Seats that are about to fall due now take part in the deal. And a dead replica that
   no spare suits joins the plan above, so that a chain can free a node for it.
 - Sharing a machine is not transitive: containers on different hosts may have one host name. Joining such groups would have made three hosts one
-  machine. The flow groups by kernel, and a winner that clashes by name plays again. Only there, and if one machine claims two zones, is the deal not exact.
+  machine. The flow groups by kernel, and a winner that clashes by name plays again. There the deal is not exact, nor if one machine claims two zones, or replicas must share machines.
+- That a deal is not exact looked harmless, but two seatings could each look better than the other. With random faults and late joiners, replicas moved for ever in 10 of 600 clusters whose nodes had been put on random machines.
+  A plan is now taken only if counting the faults before and after shows a gain: none of 1,200.
+- The plan was skipped unless some shard was crowded, so in one zone no chain freed a node for a dead replica's seat.
 - The first brute force tried every seating in turn, and took 90 s. Keeping the best result for each set of used nodes tries as much, on larger clusters, in a few seconds.
 
 Memory still outranks zones: a replica that cannot rebuild stops publishes every day, and a zone is lost rarely. A spare that already parks the shard no longer

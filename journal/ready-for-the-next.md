@@ -42,11 +42,22 @@ view took 450 ms over one lookup. So a server that has moved waits two polling p
 ## What was wrong at first
 
 A test that rolled three nodes onto empty disks, in about a second, ended with a cluster that could not publish. The nodes had their rows back sooner than the leader replaced their old disks
-as witnesses, so the third restart took the last of them. Nobody had listed that among the things that a restart loses. A node now waits for that too, while a leader with proof is there to do it.
-The first form of that rule would have waited for good once most witnesses were gone, so the leader says when they are. With no leader at all, a rollout onto empty disks keeps every row, but can still use up the witnesses.
+as witnesses, so the third restart took the last of them. Nobody had listed that among the things that a restart loses. A node now waits for that too.
+The first form of that rule would have waited for good once most witnesses were gone, so the leader says when they are.
+
+Random rollouts of real clusters under checked lookups, and a second reading, found three more. None lost a row.
+
+- **A rollout made a cold start.** A leader that was killed and restarted was ready in 0.1 s, as a standby to its own lease. The next node restarted within the 2 s election, and so had not
+  [caught up](cold-starts.md). In a whole cluster that only moved the numbers. Beside a dead zone it stopped publishing, in both runs of one seed. A controller now waits until a leader has taken over.
+  Making every witness wait for a leader would also have done, but then no cold start comes up without one.
+- **A wiped witness gave a leader 5 s to appear.** With none, a rollout onto empty disks used up a witness every 5 s. The timer is deleted: only a leader's word ends the wait, and one that has lacked proof for `replace_after_s` gives it.
+  So a rollout stalls without a leader. One that goes on while a cold start awaits a dead witness can still use up the others.
+- **A draft that was being sealed** was neither a version nor an open draft to the list of absent peers. After a cold start without a witness, no draft ends, so its other holders waited for ever.
 
 ## What cannot be told apart
 
 - A name that resolves only for ready pods looks like one whose absence is still cached. The orchestrator must publish addresses before they are ready.
 - The first of some pods that start in order looks like a stale node that starts alone. The orchestrator must start them together.
+- The last survivor under a new leader looks like a stale node beside a restored etcd. Letting it be ready after `replace_after_s` takes one line, and was tried. It fails
+  `ALeaderOnARestoredEtcdDoesNotMakeAStaleNodeReady`, so such a node stays unready, and serves marked answers.
 - A reader whose own resolver is staler than all three peers' is not seen. Advertising IP addresses avoids that.
