@@ -6,8 +6,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.checker.history import History
-from tests.checker.obligations import SETTLE_S, Mask, Obligations, inside, overlaps
+from tests.checker.history import History, Version
+from tests.checker.obligations import SETTLE_S, Mask, Obligations, Span, inside, overlaps
 from tests.checker.record import GRPC, Code, Flag, ReaderRecord, Record, Style, clock_text
 from tests.checker.retention import dropped_at
 from tests.checker.verdict import Verdict
@@ -30,7 +30,7 @@ def check_availability(
     record: Record, history: History, obligations: Obligations, limits: Limits, verdict: Verdict
 ) -> None:
     for reader in record.readers:
-        answered = _answered(record, history, reader)
+        answered = _answered(record, history, obligations, reader)
         _check_progress(reader, answered, obligations, limits, verdict)
         if reader.path != GRPC:  # whose every lookup rests on one router, and on its library's timers
             _check_owed(reader, answered, obligations, verdict)
@@ -49,14 +49,21 @@ def check_availability(
     _check_refusals(record, obligations, verdict)
 
 
-def _answered(record: Record, history: History, reader: ReaderRecord) -> Mask:
+def _life(record: Record, version: Version) -> Span:
+    """When the side model surely had it. A drop with no known outcome may apply at any time, or never."""
+    shown = [each["start"] for each in record.statuses() if version.number in each["status"]["retained"]]
+    return version.confirmed, max(version.confirmed, dropped_at(record, version), *shown)
+
+
+def _answered(record: Record, history: History, obligations: Obligations, reader: ReaderRecord) -> Mask:
     """Servers in doubt may not deny a model, so while there is none, `unavailable` is an answer too."""
     codes = reader.reads["code"]
     answered = np.isin(codes, ANSWERS)
     if reader.model == SIDE_MODEL:
-        lives = [(each.confirmed, dropped_at(record, each)) for each in history.served(SIDE_MODEL)]
-        exists = inside(lives, reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9)
-        answered |= (codes == Code.UNAVAILABLE) & ~exists & ~reader.of_style(Style.CONNECT)
+        lives = [_life(record, each) for each in history.served(SIDE_MODEL)]
+        times = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
+        excused = ~inside(lives, *times) & ~obligations.all_is_well(*times)
+        answered |= (codes == Code.UNAVAILABLE) & excused & ~reader.of_style(Style.CONNECT)
     return answered
 
 

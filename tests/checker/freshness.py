@@ -4,16 +4,14 @@ Nothing excuses an unmarked answer: no fault, no stall, and no lack of rows. Sin
 keep that promise, marks are also forbidden while all is well.
 """
 
-import itertools
 import math
 
 import numpy as np
 
 from tests.checker.answers import EXACT_STYLES, is_empty
 from tests.checker.history import History
-from tests.checker.obligations import SETTLE_S, Obligations, Span, inside
+from tests.checker.obligations import Obligations, Span, inside
 from tests.checker.record import Flag, Record, clock_text
-from tests.checker.service import is_healthy
 from tests.checker.verdict import Verdict
 from tests.checker.workload import SIDE_MODEL
 
@@ -82,19 +80,10 @@ def check_freshness(record: Record, history: History, skew_s: float, verdict: Ve
 
 
 def check_confidence(record: Record, obligations: Obligations, verdict: Verdict) -> None:
-    """All is well between two statuses of full health, with no fault in force. A part that a short deadline
-    left empty has had no server's word, and is always marked.
-    """
-    healthy = [
-        (first["time"], second["time"])
-        for first, second in itertools.pairwise(record.events["status"])
-        if is_healthy(first["status"]) and is_healthy(second["status"])
-    ]
+    """A part that a short deadline left empty has had no server's word, and is always marked."""
     for reader in record.readers:
         starts, ends = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
-        around = starts - SETTLE_S - obligations.skew_s, ends + obligations.skew_s
-        well = reader.succeeded & inside(healthy, *around) & obligations.calm(*around)
-        well &= ~obligations.stalled(starts, ends)
+        well = reader.succeeded & obligations.all_is_well(starts, ends)
         marked = reader.flagged(Flag.IN_DOUBT)
         marked[marked] = [not is_empty(reader, read) for read in reader.reads[marked]]
         verdict.figures["answers with rows that were marked"] += int(marked.sum())

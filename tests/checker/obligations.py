@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tests.checker.record import GRPC, ReaderRecord, Record, clock_text, way_of
+from tests.checker.service import is_healthy
 
 Times = NDArray[np.float64]
 Mask = NDArray[np.bool_]
@@ -84,6 +85,11 @@ class Obligations:
         for event in statuses:
             self._retained |= dict.fromkeys(event["status"]["retained"], event["start"])
         self._watched = [(statuses[0]["time"], statuses[-1]["time"])] if statuses else []
+        self._healthy = [
+            (first["time"], second["time"])
+            for first, second in itertools.pairwise(record.events["status"])
+            if is_healthy(first["status"]) and is_healthy(second["status"])
+        ]
 
     def _sound(self, name: str, first: dict[str, float], second: dict[str, float]) -> list[Span]:
         ends = [start for start, end in self._disturbed[name] if end >= first["start"]]
@@ -101,6 +107,11 @@ class Obligations:
     def calm(self, starts: Times, ends: Times) -> Mask:
         """With no fault in force, a version is owed whatever the status says: its last copy was spared."""
         return inside(self._watched, starts, ends) & self.undisturbed(list(self._disturbed), starts, ends)
+
+    def all_is_well(self, starts: Times, ends: Times) -> Mask:
+        """Between two statuses of full health, with no fault in force, no server may be in doubt."""
+        around = starts - SETTLE_S - self.skew_s, ends + self.skew_s
+        return inside(self._healthy, *around) & self.calm(*around) & ~self.stalled(starts, ends)
 
     def owed(self, reader: ReaderRecord, starts: Times, ends: Times) -> Mask:
         starts, ends = starts - SETTLE_S - self.skew_s, ends + self.skew_s

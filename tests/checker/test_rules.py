@@ -156,8 +156,23 @@ def test_no_fault_of_one_node_excuses_holding_an_owed_lookup_back(sketch: Sketch
 def test_a_lookup_is_owed_only_while_its_model_exists(sketch: Sketch, at: float, owed: bool) -> None:
     sketch.publish(2, at=10, model=SIDE_MODEL)
     sketch.command("drop-model", None, at=20)
+    sketch.retire(2, at=19.9)
+    sketch.fault(5, 30, NODE)
     sketch.read(0, at, "side-auto", SIDE_MODEL, code=Code.UNAVAILABLE)
     assert sketch.broken() == only("available", owed)
+
+
+def test_in_full_health_a_model_that_does_not_exist_must_be_denied(sketch: Sketch) -> None:
+    sketch.read(0, 8, "side-auto", SIDE_MODEL, code=Code.UNAVAILABLE)
+    assert sketch.broken() == {"available"}
+
+
+def test_a_drop_with_no_known_outcome_excuses_no_model_that_is_seen_later(sketch: Sketch) -> None:
+    sketch.command("drop-model", None, at=5, code="unknown_outcome")
+    sketch.publish(2, at=10, model=SIDE_MODEL)
+    sketch.fault(5, 30, NODE)
+    sketch.read(0, 15, "side-auto", SIDE_MODEL, code=Code.UNAVAILABLE)
+    assert sketch.broken() == {"available"}
 
 
 def test_a_live_operation_excuses_no_lookup(sketch: Sketch) -> None:
