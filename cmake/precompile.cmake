@@ -18,19 +18,24 @@ if(SHEAF_TESTS)
   target_precompile_headers(precompiled_gtest PRIVATE ${standard_headers} <gmock/gmock.h> <gtest/gtest.h>)
 endif()
 
-# Applies to the targets of `folder` and the folders below it.
+# Applies to the targets of `folder` and the folders below it. A large one may name a COMMON_HEADER of its own.
 function(sheaf_precompile folder)
   get_directory_property(targets DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
   foreach(target ${targets})
     get_target_property(type ${target} TYPE)
     if(type STREQUAL "STATIC_LIBRARY" AND target MATCHES "^sheaf_")
-      target_precompile_headers(${target} REUSE_FROM precompiled_library)
+      set(headers REUSE_FROM precompiled_library)
     elseif(type STREQUAL "EXECUTABLE" AND target MATCHES "_test$")
       target_compile_options(${target} PRIVATE -O1)
-      target_precompile_headers(${target} REUSE_FROM precompiled_gtest)
+      set(headers REUSE_FROM precompiled_gtest)
     else()
       continue()
     endif()
+    get_target_property(common_header ${target} COMMON_HEADER)
+    if(common_header)
+      set(headers PRIVATE ${common_header})
+    endif()
+    target_precompile_headers(${target} ${headers})
 
     # A precompiled header fits only the language and options that it was made with.
     get_target_property(sources ${target} SOURCES)

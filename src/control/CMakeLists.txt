@@ -1,5 +1,13 @@
-sheaf_library(control DEPS sheaf_etcd sheaf_net sheaf_planner sheaf_protocol EXCLUDE controller_main.cc)
+sheaf_library(control DEPS sheaf_etcd sheaf_net sheaf_planner sheaf_protocol EXCLUDE controller_main.cc EXCLUDE test_cluster.cc
+              TEST_DEPS control_test_cluster)
 
 # Apart, because the etcd client brings in gRPC.
 add_library(sheaf_controller STATIC controller_main.cc)
 target_link_libraries(sheaf_controller PUBLIC sheaf_control sheaf_config sheaf_etcd_client sheaf_http)
+set_target_properties(sheaf_control PROPERTIES COMMON_HEADER <control/term.h>)
+
+if(SHEAF_TESTS)
+  add_library(control_test_cluster STATIC test_cluster.cc)
+  target_link_libraries(control_test_cluster PUBLIC sheaf_control GTest::gmock)
+  set_target_properties(control_test PROPERTIES COMMON_HEADER <control/test_cluster.h>)
+endif()
