@@ -1,5 +1,5 @@
-sheaf_library(control DEPS sheaf_etcd sheaf_net sheaf_planner sheaf_protocol EXCLUDE controller_main.cc EXCLUDE test_cluster.cc
-              TEST_DEPS control_test_cluster)
+sheaf_library(control DEPS sheaf_etcd sheaf_net sheaf_planner sheaf_protocol TEST_DEPS control_test_cluster
+              EXCLUDE controller_main.cc test_cluster.cc)
 
 # Apart, because the etcd client brings in gRPC.
 add_library(sheaf_controller STATIC controller_main.cc)

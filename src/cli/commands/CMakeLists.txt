@@ -10,6 +10,7 @@ sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_s3
   sheaf_shard
 )
+set_target_properties(sheaf_commands PROPERTIES COMMON_HEADER <protocol/control_client.h>)
 
 add_executable(sheaf main.cc)
 target_link_libraries(sheaf PRIVATE sheaf_commands)
