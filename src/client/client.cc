@@ -49,6 +49,8 @@ Result<bool> HearAServer(Directory& directory, const InterruptHook& interrupted)
 // `version` 0 is the newest, which must be at least `floor`.
 Result<VersionInfo> DescribeVersion(const Directory& directory, uint64_t version, uint64_t floor) {
   const std::shared_ptr<const View> view = directory.view();
+  // After the view is taken, since that may be of a later model of the name.
+  SHEAF_TRY(WithReserve([&] { return directory.outage(); }));
   const uint64_t wanted = std::max(version, floor);
   if (std::ranges::count(view->others, wanted) > 0) return OfAnotherModel(wanted, view->model);
   if (!view->has_model()) return NoSuchModel(view->model);

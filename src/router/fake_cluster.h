@@ -147,6 +147,12 @@ class FakeCluster {
     Announce();
   }
 
+  // As if it were dropped, and another of its name published.
+  void MakeTheModelAnew(uint32_t serial) {
+    view_.model_serial = serial;
+    Publish();
+  }
+
   void HoldTheOnlyVersion() {
     view_.held = std::exchange(view_.versions, {});
     view_.held.front().manifest.held = true;

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <thread>
 
+#include "client/describe.h"
 #include "model/refusals.h"
 #include "net/rpc_client.h"
 #include "router/fake_cluster.h"
@@ -736,6 +737,20 @@ TEST(Paths, ASnapshotsVersionIsNotDeniedOnTheWordOfCutOffNodes) {
   }
   cluster.Publish();
   EXPECT_EQ(client->Snapshot(2)->Describe().status().code(), Code::kUnavailable);
+}
+
+TEST(Paths, ASecondOpinionDescribesNoLaterModelOfTheName) {
+  FakeCluster cluster;
+  cluster.MakeTheModelAnew(5);
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
+  for (const auto& node : cluster.nodes) node->SetHealth(Health::kCutOff);
+  int polls = 0;
+  const auto meanwhile = [&] {
+    if (++polls == 2) cluster.MakeTheModelAnew(6);
+    return false;
+  };
+  EXPECT_FALSE(DescribeUnless(*client->Snapshot(3), meanwhile).ok());
+  EXPECT_GE(polls, 2);
 }
 
 TEST(Paths, DescribeSaysWhyItsLookupFailed) {
