@@ -377,6 +377,8 @@ void Proof::GoOnAfterColdStart(Catalog& catalog) {
   if (catalog.next_number == 1)
     return;  // A local cluster's first version is 1, however often it has started.
   SkipToFreshNumber(term_, catalog);
+  // A lost history may have had this epoch too, and a router with its view must not meet this leader's terms.
+  catalog.stamp.revision.sequence = std::max(catalog.stamp.revision.sequence, catalog.next_number);
   RecordEvent(term_, catalog,
               {.action = "cold-start", .detail = Cat("the next version is ", catalog.next_number)});
 }

@@ -16,7 +16,7 @@ void Raise(std::atomic<Time>& latest, Time time) { latest = std::max(latest.load
 
 }  // namespace
 
-void Currency::OnAnswer(Source source, Health health, Time asked_at, Time now) {
+void Currency::OnAnswer(Source source, Health health, Time asked_at, Time now, bool is_outranked) {
   // To a router, another may have outlived the cluster too, or be this very process.
   if (source != Source::kRouter || !in_router_) {
     unanswered_since_ = kNever;
@@ -25,7 +25,7 @@ void Currency::OnAnswer(Source source, Health health, Time asked_at, Time now) {
   if (source == Source::kNode) node_answered_at_ = now;
   if (MayBeStale(health)) {
     Raise(doubted_ask_left_, asked_at);
-  } else if (source != Source::kRouter) {  // which speaks from its view
+  } else if (source != Source::kRouter && !is_outranked) {  // A router speaks from its view.
     Raise(vouched_ask_left_, asked_at);
   }
 }

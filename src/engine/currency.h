@@ -43,7 +43,8 @@ class Currency {
 
   // Requests for a view.
   void OnAsked(Time now) { unanswered_since_ = std::min(unanswered_since_.load(), now); }
-  void OnAnswer(Source source, Health health, Time asked_at, Time now);
+  // `is_outranked` is as in GetViewReply.
+  void OnAnswer(Source source, Health health, Time asked_at, Time now, bool is_outranked = false);
   // Meanwhile the view lacks the news of answers that have come.
   void SetWeighsFirstViews(bool weighs) { weighs_first_views_ = weighs; }
 

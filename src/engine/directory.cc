@@ -330,7 +330,7 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
     status = Consider(address, std::move(reply->view).value_or(View())).Within(address);
   if (status.ok() && ((!view_ && first_views_.empty()) || has_left_view()))
     status = Error(Code::kUnavailable, address, " has not joined a cluster yet");
-  Remember(address, asked_at, status.ok());
+  Remember(address, asked_at, status.ok(), reply.ok() && reply->is_outranked);
   if (view_ && moved_seeds_.MovesFrom(*view_) != moves_) Show(*view_);
   {
     const std::lock_guard lock(mutex_);
@@ -343,14 +343,14 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
   if (asking_.empty() && !first_views_.empty()) DecideFirstViews();
 }
 
-void Directory::Remember(const std::string& address, Time asked_at, bool answered) {
+void Directory::Remember(const std::string& address, Time asked_at, bool answered, bool is_outranked) {
   const Source source = SourceAt(address);
   // Another router is no witness: it may have outlived the cluster too, or be this very process.
   if (answered && source != Source::kRouter) {
     if (roll_call_) roll_call_->OnOwn();
     SetOutage({});
   }
-  if (answered) currency_.OnAnswer(source, last_health_, asked_at, Now());
+  if (answered) currency_.OnAnswer(source, last_health_, asked_at, Now(), is_outranked);
   const bool doubts = answered && MayBeStale(last_health_);
 
   const bool has_no_routers = view_ && view_->routers.empty() && config_.routers.empty();

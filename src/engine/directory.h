@@ -106,7 +106,7 @@ class Directory final : public ViewSource {
   void AskNextNodes();
   void Ask(const std::string& address);
   void OnReply(const std::string& address, Time asked_at, Result<GetViewReply> reply);
-  void Remember(const std::string& address, Time asked_at, bool answered);
+  void Remember(const std::string& address, Time asked_at, bool answered, bool is_outranked);
   Status Consider(const std::string& address, View view);
   void AwaitFirstViews();
   void DecideFirstViews();

@@ -54,12 +54,17 @@ struct GetViewRequest {
   bool IsOlderThan(Revision revision, uint64_t newest_version) const {
     return std::pair(known_version, known) < std::pair(newest_version, revision);
   }
+  bool IsNewerThan(Revision revision, uint64_t newest_version) const {
+    return std::pair(known_version, known) > std::pair(newest_version, revision);
+  }
 };
 
 struct GetViewReply {
   std::optional<View> view;        // only if it is newer than the known one
   std::optional<BytePatch> patch;  // in its place, if the request gave a base
-  SHEAF_FIELDS(view, patch)
+  // The known view outranks the server's. It may be a lost history's, so this answer does not confirm it.
+  bool is_outranked = false;
+  SHEAF_FIELDS(view, patch, is_outranked)
 };
 
 // Asking also makes the router look for a newer view at once. Each number covers all models up to it

@@ -23,7 +23,9 @@ class ShownView {
 
   // The reply to kGetView.
   Bytes Answer(const GetViewRequest& request) const {
-    if (!request.IsOlderThan(catalog_->stamp.view_revision(), current_)) return Encode(GetViewReply());
+    const Revision revision = catalog_->stamp.view_revision();
+    if (!request.IsOlderThan(revision, current_))
+      return Encode(GetViewReply{.is_outranked = request.IsNewerThan(revision, current_)});
     // Anyone can make up names, so those views are not kept.
     if (!catalog_->HasModel(request.model)) return Make(request).Answer(request);
     std::unique_lock lock(mutex_);

@@ -1,9 +1,15 @@
 """Disks that went back in time, or came from another cluster, when nothing that runs can tell."""
 
+import contextlib
 import signal
 import time
+from typing import Any
 
+import grpc
+
+import sheaf
 from tests.checker.service import eventually, finish
+from tests.interfaces.grpc_caller import load_messages
 from tests.scenarios.support import Cluster, assert_refused, new_rows, replicas
 
 
@@ -107,3 +113,40 @@ def test_a_commit_in_the_snapshots_takes_a_new_number(unstarted: Cluster) -> Non
     assert eventually(lambda: not unstarted.status()["drafts"])
     assert unstarted.status()["version"] != seen
     assert publish_another(unstarted) > seen
+
+
+def list_models(cluster: Cluster) -> Any:
+    address = cluster.processes()["router-0"]["grpc_address"]
+    with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+        reply = channel.unary_unary("/sheaf.v1.Sheaf/ListModels")(b"", 30)
+    return load_messages(cluster.path.parent).ListModelsResponse.FromString(reply)
+
+
+def restore_under_the_router(cluster: Cluster, disks: list[str]) -> None:
+    cluster.kill(*cluster.names("controller"), *disks)
+    for name in disks:
+        cluster.restore(name)
+    cluster.start(*cluster.names("controller"), *disks)
+
+
+def test_a_router_does_not_vouch_for_a_lost_history(unstarted: Cluster) -> None:
+    """Both restores elect a leader in the same epoch, and the router keeps the first one's view."""
+    unstarted.up("--shards", 1, "--routers", 1, "--router-threads", 1, "--insecure")
+    unstarted.model = "withdrawn"
+    publish_another(unstarted)
+    back_up_paused(unstarted, disks := unstarted.names("etcd", "shard"))
+    restore_under_the_router(unstarted, disks)
+    for _ in range(3):
+        publish_another(unstarted)
+
+    with sheaf.Client(unstarted.path, model="withdrawn", path="routers") as client:
+        restore_under_the_router(unstarted, disks)
+        unstarted.ask("drop-model", "--force", "withdrawn").json()
+
+        with contextlib.suppress(sheaf.SheafError):
+            assert client.describe().in_doubt
+    listed = list_models(unstarted)
+    assert listed.in_doubt or "withdrawn" not in [model.name for model in listed.models]
+
+    publish_another(unstarted)
+    assert eventually(lambda: not list_models(unstarted).in_doubt)
