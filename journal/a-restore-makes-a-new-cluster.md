@@ -50,6 +50,8 @@ None of the rejected options was built. A hello has at most 16 ancestors: the fi
   It showed in three of six runs of the scenario with a named model. `DirectoryAfterRestores.SoDoesOneThatReachesOnlyARouter` fails without the fix every time.
 - **The controllers passed the lead round every few seconds.** A refused node calls the standbys, which took it for a sign that the leader was cut off. The outside checker found that, with a backup of the parent's etcd; a left-out witness does the same.
   The leader could have looked among its own refusals, but it keeps only 16. A standby now notes each stray's founding.
+- **A new founding seemed to make a new epoch needless.** But every stamped snapshot shares that founding, and a later one has seen more elections. If its node first started after a loss of etcd, the leader took its catalog
+  and refused the nodes with the confirmed versions. A restore now draws its epoch from the clock. It does so before the first save: starting over after it, as `--next-version` does, would be a second cold start.
 - **`sheaf init` seemed to make `--next-version` needless after a total loss,** since both give fresh numbers. But only the second makes deltas to an export's tables need `--base`, so the step stays.
 
 ## The folder's mark

@@ -335,6 +335,9 @@ void Proof::UpdateHeld() {
 
 void Proof::SeekProof() {
   if (epoch_in_etcd_ != term_.ballot.epoch || AwaitsCatalog()) return;
+  // Or a later snapshot, whose node has yet to start, would outrank the restored cluster once etcd is lost.
+  if (newest_ && newest_->just_restored && !std::exchange(has_restored_epoch_, true))
+    return StartOver(DrawRestoredEpoch(term_));
   const bool upgrades = newest_ && newest_->stamp.unwitnessed && !newest_->stamp.cluster.empty();
   const bool proven = upgrades ? Awaited().empty() : !newest_ || HasEnoughPromises();
   if (!proven) {

@@ -132,6 +132,7 @@ class Proof {
 
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;
+  bool has_restored_epoch_ = false;
   std::optional<std::vector<std::string>> accepted_loss_;  // until the next save
   std::optional<uint64_t> restored_next_;                  // likewise
   std::string accepted_by_;

@@ -22,13 +22,6 @@ Status CheckHistory(const Catalog& catalog, const Outsiders& outsiders, const st
   return Error(Code::kNotFound, "no running node has another history named ", id);
 }
 
-// Drawn, so that two restores of like snapshots do not give their views one revision. A restore erases every
-// trace of an earlier one, whose view readers may have, so only the clock can put the later above it.
-uint64_t DrawRestoredEpoch(Term& term) {
-  const uint64_t by_clock = static_cast<uint64_t>(std::max<int64_t>(term.unix_s, 0)) * kSkippedAtLoss;
-  return std::max(by_clock, term.ballot.epoch + (2 * kSkippedAtLoss)) + term.random.Below(kSkippedAtLoss);
-}
-
 // For disks that nobody stamped, so that the cluster is still the same one.
 void GoOnAfterRestore(Term& term, uint64_t next_number) {
   Catalog& catalog = term.catalog;
@@ -38,6 +31,13 @@ void GoOnAfterRestore(Term& term, uint64_t next_number) {
 }
 
 }  // namespace
+
+// Drawn, so that two restores of like snapshots do not give their views one revision. A restore erases every
+// trace of an earlier one, whose view readers may have, so only the clock can put the later above it.
+uint64_t DrawRestoredEpoch(Term& term) {
+  const uint64_t by_clock = static_cast<uint64_t>(std::max<int64_t>(term.unix_s, 0)) * kSkippedAtLoss;
+  return std::max(by_clock, term.ballot.epoch + (2 * kSkippedAtLoss)) + term.random.Below(kSkippedAtLoss);
+}
 
 void AbortRestoredDrafts(Term& term, Catalog& catalog) {
   const Status doubt(

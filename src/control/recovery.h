@@ -23,4 +23,7 @@ Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const R
 // Edits term.catalog for those two, once CheckRecovery has passed.
 void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& request);
 
+// An epoch above any that the history which a restore has lost can have reached.
+uint64_t DrawRestoredEpoch(Term& term);
+
 }  // namespace sheaf

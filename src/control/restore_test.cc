@@ -259,6 +259,27 @@ TEST_F(Restore, ALaterSnapshotCountsOnlyIfItsNodeStartsBeforeTheFirstSave) {
   EXPECT_EQ(nodes["spare"].stored.stamp.published, confirmed);
 }
 
+TEST_F(Restore, NorDoesThatSnapshotPrevailWhenEtcdIsLostLater) {
+  AddNode("spare");
+  Disks disks = Snapshot();
+  for (int election = 0; election < 10; ++election) {
+    Elect();
+    Run(3s);
+  }
+  ASSERT_THAT(Publish(Replace("bad")), IsVersion(2));
+  disks.merge(Snapshot({"spare"}));
+  for (const Names& order :
+       {Names{"spare", "s0r0", "s0r1", "s0r2"}, Names{"s0r0", "s0r1", "spare", "s0r2"}}) {
+    RestoreFrom(disks);
+    const uint64_t confirmed = *Publish(Replace("confirmed"));
+    StopAllAndEraseEtcd();
+    StartInTurn(order);
+    EXPECT_EQ(GetStatus().version, confirmed);
+    ASSERT_THAT(GetStatus().recovery.awaited, ElementsAre());
+    ExpectRestored({1, confirmed});
+  }
+}
+
 TEST_F(Restore, ALeaderThatOutlivesItSendsAnEarlyNodeNothing) {
   const Disks disks = Snapshot();
   ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
