@@ -27,6 +27,16 @@ def live(unstarted: Cluster) -> Cluster:
     return unstarted
 
 
+def copy_disks(live: Cluster, copy: Cluster) -> None:
+    copy.kill(*copy.processes())
+    for name in copy.names("etcd", "shard"):
+        copy.wipe(name)
+    live.kill(*SEATED)
+    for name in SEATED:
+        shutil.copytree(live.data(name), copy.data(name))
+    live.start(*SEATED)
+
+
 @pytest.fixture
 def copy(live: Cluster, stamped: bool, tmp_path: Path) -> Iterator[Cluster]:
     """With rows of its own. The spare is not restored, so the catalog keeps the live one's address."""
@@ -34,17 +44,11 @@ def copy(live: Cluster, stamped: bool, tmp_path: Path) -> Iterator[Cluster]:
     copy = Cluster(tmp_path / "copy")
     try:
         copy.up(*SHAPE)
-        copy.kill(*copy.processes())
-        for name in copy.names("etcd", "shard"):
-            copy.wipe(name)
+        copy_disks(live, copy)
         naming = re.compile(r"(?m)^cluster = .*")
         [line] = naming.findall((live.path / "client.toml").read_text())
         for file in [copy.path / "client.toml", *(copy.path / "config").glob("*.toml")]:
             file.write_text(naming.sub(line, file.read_text()))
-        live.kill(*SEATED)
-        for name in SEATED:
-            shutil.copytree(live.data(name), copy.data(name))
-        live.start(*SEATED)
         live.await_health()
 
         if stamped:
@@ -131,6 +135,20 @@ def test_a_copy_does_not_disturb_the_next_publish(live: Cluster, copy: Cluster) 
     rows = {"t": new_rows(range(10))}
     assert live.publish(rows, "--delta") == 2
     live.assert_serves(2, rows)
-    for cluster in (live, copy):  # Each router has kept to its own leader.
-        heard = [router["address"] for router in cluster.status()["routers"] if router["state"] == "up"]
-        assert heard == [cluster.processes()["router-0"]["address"]]
+
+    # The copy's version is now among the skipped numbers, so a reader of it would show a restore.
+    live.kill(*live.processes())
+    live.up()
+    time.sleep(GOSSIP_S)
+    live.publish(rows, "--delta")
+
+
+@STAMPED
+def test_a_router_that_has_lost_its_leader_does_not_turn_to_the_copys(live: Cluster, copy: Cluster) -> None:
+    live.kill(*live.names("controller"))
+    copy_disks(live, copy)
+    start_stamped(copy, SEATED)  # Its catalog lists the live router.
+
+    assert eventually(lambda: copy.status()["leader"])
+    assert not eventually(lambda: "up" in [each["state"] for each in copy.status()["routers"]], GOSSIP_S)
+    live.assert_serves(1, REAL)
