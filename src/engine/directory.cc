@@ -454,7 +454,10 @@ void Directory::OnStranger(const std::string& address, const Hello& stranger) {
   const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
   const bool worried = in_router_ || currency_.unanswered_since() < now - kSilenceBeforeRollCall;
-  if (!roll_call_ && is_bound() && worried && now >= next_roll_call_) {
+  // A router that has joined a cluster is refused by the next, even if it never got a version.
+  const bool has_cluster =
+      is_bound() || (chooses_cluster_ && !security_.identity().cluster().founding.empty());
+  if (!roll_call_ && view_ && has_cluster && worried && now >= next_roll_call_) {
     roll_call_.emplace();
     loop_->Post([this] {
       for (const std::string& known : Candidates(true)) Ask(known);

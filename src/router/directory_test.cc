@@ -138,6 +138,20 @@ TEST_F(DirectoryAfterRestores, SoDoesOneThatReachesOnlyARouter) {
   ExpectToFollowEach({.routers = {node_.address()}});
 }
 
+TEST_F(DirectoryAfterRestores, ARouterLeavesOneThatNeverGaveItAVersion) {
+  Become({.founding = kOld}, 5);
+  Start({.seeds = {node_.address()}}, /*in_router=*/true);
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  Become({"", kNew, {kOld}}, 0);
+  ASSERT_TRUE(Eventually([&] { return security_.identity().cluster().founding == kNew; }));
+  const ClusterId last{"", {3, 3}, {kOld, kNew}};
+  Become(last, 3);
+  EXPECT_TRUE(Eventually([&] {
+    return listener_.Get().cluster_id() == last && listener_.Get().published == 3 &&
+           directory_->outage().ok();
+  }));
+}
+
 // A seed that is slow keeps the reader weighing the first view that has a version.
 TEST_F(DirectoryTest, AnAnswerIsNotHeardUntilItsNewsIsInTheView) {
   EventLoop loop("slow");
