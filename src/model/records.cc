@@ -59,7 +59,7 @@ void TableTally::Add(const RecordBatch& batch) {
 
 uint64_t MemoryForRows(uint64_t rows, uint32_t row_bytes) {
   // Ten rows have a bucket of 64 bytes, and a share of its page's counts and of the directory. A delta's
-  // index is larger, which Snapshot::IndexBytesToCopy allows for.
+  // index is larger, which the store allows for.
   constexpr uint64_t kIndexBytesPerTenRows = 66;
   constexpr uint64_t kCheckBytes = 4;
   constexpr uint64_t kFixedBytes = 512;

@@ -55,8 +55,6 @@ size_t Snapshot::ListSlots(size_t position, std::span<const TableView* const> ot
 uint64_t Snapshot::IndexBytesToCopy(uint64_t records) const {
   const std::scoped_lock lock(arena_->mutex());
   if (!view_.HasSoundDirectory()) return 0;  // Its seal will find that too.
-  // Pages that it fills again and again get room for half as many rows again.
-  const uint64_t room_bytes = IndexPage::BucketsFor(records) / 2 * sizeof(Bucket);
   // A delta that outgrows the mask changes every page.
   if (arena_->extents().size() + (records + arena_->LeastGrowth()) / kExtentSlots >= view_.mask.extents())
     records = end();
@@ -66,7 +64,7 @@ uint64_t Snapshot::IndexBytesToCopy(uint64_t records) const {
     page_bytes += IndexPage::BytesFor(view_.directory[position].buckets());
   }
   // A page that is full grows by about a sixth.
-  return directory_.size() + page_bytes * 7 / 6 + room_bytes + arena_->LeastGrowth() * view_.stride();
+  return directory_.size() + page_bytes * 7 / 6 + arena_->LeastGrowth() * view_.stride();
 }
 
 }  // namespace sheaf

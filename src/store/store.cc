@@ -77,6 +77,8 @@ uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTabl
     if (!table.patched || held == copies.end()) continue;
     if (const Snapshot* base = held->second.copy->FindSnapshot(table.name, table.row_bytes))
       bytes += base->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
+    // Pages that it fills again and again get room for half as many rows again.
+    bytes += IndexPage::BucketsFor(table.most_rows) / 2 * sizeof(Bucket);
   }
   return bytes;
 }

@@ -335,6 +335,13 @@ TEST(Store, TwoDraftsCannotReserveTheSameMemory) {
   ASSERT_OK(node.store->BeginDraft(Key(2), 600));
 }
 
+TEST(Store, ADeltaOfUnknownSizeReservesNoRoomForRowsThatMayNeverCome) {
+  Node node({.memory_limit_bytes = 2 * MemoryForRows(5000, 64)});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 5000, 64)}}));
+  const ExpectedTable unknown{.name = "t", .row_bytes = 64, .patched = true, .base = Key(1)};
+  ASSERT_OK(node.store->BeginDraft(Key(2), 0, {&unknown, 1}));
+}
+
 TEST(Store, TheEstimateCoversATableOfAnySize) {
   for (const size_t rows : {0, 1, 5, 75, 1000, 2560, 20'000, 164'000}) {
     Node node;
