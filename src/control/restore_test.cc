@@ -354,6 +354,26 @@ TEST_F(UnstampedRestore, ALaterOneOutranksAnEarlierOneThatNobodyReports) {
   }
 }
 
+TEST_F(UnstampedRestore, KnownGapASpareThatFirstReturnsWithEtcdLostOutranksItUntilItIsStopped) {
+  AddNode("spare");
+  const Disks disks = Snapshot();
+  for (int election = 0; election < 10; ++election) {
+    Elect();
+    Run(3s);
+  }
+  const auto start_anew = [&](const Names& names) {
+    StopAllAndEraseEtcd();
+    StartInTurn(names);
+  };
+  for (const auto& [name, disk] : disks) nodes[name] = disk;
+  start_anew({"s0r0", "s0r1", "s0r2"});
+  const uint64_t confirmed = *Publish(Replace("confirmed"));
+  start_anew({"spare", "s0r0", "s0r1", "s0r2"});
+  EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1", "s0r2"));
+  start_anew({"s0r0", "s0r1", "s0r2"});
+  ExpectRestored({1, confirmed});
+}
+
 // An assumption (docs/start/guarantees.md): it looks as if the others had only missed a publish.
 TEST_F(UnstampedRestore, ANodeThatWasLeftOutBringsItsLaterCatalog) {
   const Disks disks = Snapshot();
