@@ -172,7 +172,8 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
       const bool is_sure = has_heard && !directory.currency().IsInDoubtSince(began);
       Result<VersionInfo> info = DescribeVersion(directory, version_, 0);
       if (info.ok()) {
-        info->in_doubt = !has_heard || !IsConfirmed(interrupted);
+        SHEAF_ASSIGN(const bool is_confirmed, has_heard ? IsConfirmed(interrupted) : Result<bool>(false));
+        info->in_doubt = !is_confirmed;
         SHEAF_TRY(Heed(interrupted));
       }
       const Code code = info.status().code();
@@ -183,10 +184,12 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
   }
 
  private:
-  // A callback cannot wait for a lookup.
-  bool IsConfirmed(const InterruptHook& interrupted) const {
+  // An error if the version has gone meanwhile. A callback cannot wait for a lookup.
+  Result<bool> IsConfirmed(const InterruptHook& interrupted) const {
     if (engine_.OwnsThisThread()) return false;
     const Result<VersionRead> read = LookUpNothing(engine_, version_, interrupted);
+    const Code code = read.status().code();
+    if (code == Code::kVersionUnavailable || code == Code::kNotFound) return read.status();
     return read.ok() && !read->in_doubt;
   }
 

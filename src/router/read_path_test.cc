@@ -753,6 +753,24 @@ TEST(Paths, ASecondOpinionDescribesNoLaterModelOfTheName) {
   EXPECT_GE(polls, 2);
 }
 
+TEST(Paths, AVersionThatRetiresWhileItIsDescribedIsRefusedAndNotDoubted) {
+  FakeCluster cluster;
+  cluster.Publish();
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
+  for (const auto& node : cluster.nodes) node->hears_news = false;
+  cluster.RetireOldest();
+  int polls = 0;
+  const auto meanwhile = [&] {
+    if (++polls != 2) return false;
+    for (const auto& node : cluster.nodes) node->hears_news = true;
+    cluster.Publish();
+    return false;
+  };
+  const Time gives_up_at = Now() + 1s;  // which only a stalled machine reaches
+  const Code code = DescribeUnless(*client->Snapshot(1), meanwhile).status().code();
+  EXPECT_TRUE(code == Code::kVersionUnavailable || Now() > gives_up_at);
+}
+
 TEST(Paths, DescribeSaysWhyItsLookupFailed) {
   FakeCluster cluster;
   const std::unique_ptr<Client> client = cluster.Connect({.path = LookupPath::kRouters});
