@@ -88,6 +88,14 @@ TEST_F(ColdStart, APlainOneMovesTheNumberToTheClockAndAbortsNoDraftAndNeedsNoBas
   EXPECT_EQ(std::ranges::count(Saved().events, "cold-start", &Event::action), 1);
 }
 
+TEST_F(ColdStart, TwoFromTheSameDisksGiveTheirViewsDifferentRevisions) {
+  const Moment moment = Snapshot();
+  StartFrom(moment);
+  const Revision lost = Saved().stamp.revision;
+  StartFrom(moment);
+  EXPECT_GT(Saved().stamp.revision, lost);
+}
+
 TEST_F(ColdStart, ARollingRestartADeadWitnessAndALostEtcdMoveNoNumber) {
   for (const auto& [name, node] : nodes) {
     Restart(name);

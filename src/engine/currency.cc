@@ -23,6 +23,7 @@ void Currency::OnAnswer(Source source, Health health, Time asked_at, Time now, b
     Raise(answered_ask_left_, asked_at);
   }
   if (source == Source::kNode) node_answered_at_ = now;
+  if (source == Source::kNode && !is_outranked) borne_out_at_ = now;
   if (MayBeStale(health)) {
     Raise(doubted_ask_left_, asked_at);
   } else if (source != Source::kRouter && !is_outranked) {  // A router speaks from its view.
@@ -33,6 +34,10 @@ void Currency::OnAnswer(Source source, Health health, Time asked_at, Time now, b
 bool Currency::IsCutOff(Time now) const { return now - node_answered_at() > kCutOffAfter; }
 
 bool Currency::IsUnanswered(Time now) const { return unanswered_since() < now - kUnansweredAfter; }
+
+bool Currency::Vouches(const Lease& lease, Time now) const {
+  return lease.Holds(now) && now - borne_out_at_.load() <= kCutOffAfter;
+}
 
 Status Currency::Admit(const Lease& lease, bool vouches, PendingLookup& lookup) {
   if (lookup.if_current && lease.is_stale()) return Stale();

@@ -68,7 +68,8 @@ class Currency {
   bool IsConfirmedSince(Time moment, Time now) const {
     return vouched_ask_left_.load() >= moment && HasHeardSince(moment) && !IsCutOff(now);
   }
-  bool Vouches(const Lease& lease, Time now) const { return lease.Holds(now) && !IsCutOff(now); }
+  // It takes the lease, and a node that has lately borne out the view.
+  bool Vouches(const Lease& lease, Time now) const;
   // Sets what the nodes must confirm for the lookup, which is nothing if the router `vouches`. It is refused
   // if their word would be worthless.
   static Status Admit(const Lease& lease, bool vouches, PendingLookup& lookup);
@@ -80,6 +81,7 @@ class Currency {
  private:
   const bool in_router_;
   std::atomic<Time> node_answered_at_{};
+  std::atomic<Time> borne_out_at_{};
   std::atomic<Time> unanswered_since_ = kNever;  // by any server of its own cluster
   std::atomic<Time> answered_ask_left_{};
   std::atomic<Time> doubted_ask_left_ = Time::min();

@@ -39,6 +39,17 @@ TEST_F(LeaseTest, ItNeedsTheLeadersVersionAndAViewOfItsEpoch) {
   EXPECT_TRUE(HoldsAt(6, {2, 8}));
 }
 
+// As after a restore at which the clock went back, so that the lost history's view meets every term.
+TEST_F(LeaseTest, ItVouchesForNoViewThatOutranksTheNodes) {
+  Currency currency(/*in_router=*/true);
+  for (const bool is_outranked : {false, true, false}) {
+    lease_.OnTerms(now_ += 5s, {5, {2, 7}});
+    ASSERT_TRUE(HoldsAt(900, {2, 900}));
+    currency.OnAnswer(Source::kNode, Health::kServing, now_, now_, is_outranked);
+    EXPECT_EQ(currency.Vouches(lease_, now_), !is_outranked);
+  }
+}
+
 TEST_F(LeaseTest, ARouterIsStaleWhileItsViewsLackAVersionButNotWhileItFillsItsCache) {
   lease_.OnTerms(now_, {5, {1, 1}});
   lease_.Update({.version = 4}, /*known=*/4, now_);
