@@ -131,6 +131,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [checking-recovery](checking-recovery.md) | 2027-01-07 | Disasters are scripted, with random actors. | `tests/checker` | Stands |
 | [pinning-format-1](pinning-format-1.md) | 2027-01-07 | Tests open data that the first release stored. | `tests/golden` | Stands |
 | [sanitizers](sanitizers.md) | 2027-01-05 | ThreadSanitizer ignores gRPC by thread. | `scripts/sanitized.sh` | Stands |
+| [a-shorter-ci](a-shorter-ci.md) | 2027-01-08 | Tests are scheduled one by one, beside the builds. | `.ci/run` | Stands |
 | [network-faults](network-faults.md) | 2027-01-05 | Faults hit all sockets of a process. | `src/faults` | Stands, but netfilter's queue replaced the TUN device |
 | [local-cluster-processes](local-cluster-processes.md) | 2027-01-05 | Locks, not pid files, say who is running. | `src/cluster` | Stands |
 | [a-fair-benchmark](a-fair-benchmark.md) | 2027-01-07 | The benchmark runs quiet rankers, on a trace that grows. | `bench` | Stands |
@@ -146,6 +147,7 @@ The manual lists [what is still open](../docs/reference/known-issues.md).
 | Entry | Date | Records |
 |---|---|---|
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 2027-01-07 | What the fixes since `6ff5b9c` changed in speed, formats, protocol and availability |
+| [cost-of-closing-by-design](cost-of-closing-by-design.md) | 2027-01-08 | The main job before and after the fixes since `58e08e7` |
 | [eased-tests](eased-tests.md), [input-tests-reviewed](input-tests-reviewed.md), [changed-tests-reviewed](changed-tests-reviewed.md) | 2027-01-07 | The verdict on each test that was eased after it failed |
 | [suspected-outages](suspected-outages.md) | 2027-01-07 | Outages that were suspected, and what came of each |
 | [suspected-losses](suspected-losses.md), [leads-audited](leads-audited.md) | 2027-01-08 | Which suspicions of a loss or a wrong answer were tried, and which were not |
