@@ -43,11 +43,12 @@ CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count) {
 // A reader takes the replicas in turn from one shard to the next. Its choices are spread evenly over the
 // cores, and the nodes of one core have their stand-ins on different cores, as on well-planned machines. The
 // steps between a shard's replicas never add up to a full circle.
-int CoreOfReplica(const CoreList& cores, size_t shard, size_t replica, size_t replicas) {
+int CoreOfReplica(const CoreList& cores, size_t shard, size_t shards, size_t replica, size_t replicas) {
   SHEAF_CHECK(cores.size() >= replicas);
+  const size_t turn = (replica + replicas - (shard % replicas)) % replicas;
+  if (shards < cores.size()) return cores[(shard + (turn * cores.size() / replicas)) % cores.size()];
   const size_t longest_step = replicas == 1 ? 1 : (cores.size() - 1) / (replicas - 1);
   const size_t step = 1 + (shard / cores.size() % longest_step);
-  const size_t turn = (replica + replicas - (shard % replicas)) % replicas;
   return cores[(shard + (turn * step)) % cores.size()];
 }
 

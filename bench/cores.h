@@ -26,7 +26,8 @@ struct CoreSplit {
 CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count);
 
 // The core for one replica of a shard. A shard's replicas get different cores, of which there must be enough.
-int CoreOfReplica(const CoreList& cores, size_t shard, size_t replica, size_t replicas);
+// No core gets two nodes while another has none.
+int CoreOfReplica(const CoreList& cores, size_t shard, size_t shards, size_t replica, size_t replicas);
 
 // Confines the process's threads that have this name. False if there is none.
 bool PinThreads(pid_t pid, std::string_view name, const CoreList& cores);

@@ -72,7 +72,7 @@ WorkloadSpec MakeSpec(const Recipe& recipe, const StandardTraffic& traffic) {
   AddCommonTrouble(random, spec.faults);
   if (recipe.seeded) spec.versions[3] = {"v4", true, 30, 1};
   if (recipe.name == "storm") spec.lanes = 1;
-  if (recipe.name == "gusty") {
+  if (traffic.shape().has_gusts) {
     spec.bursts = kGusts;
     AddGrayTrouble(random, spec.faults);
   }

@@ -21,7 +21,10 @@ namespace {
 constexpr uint32_t kSampledRequests = 100;
 
 Workload Generated(const std::string& name, const TempDir& dir) {
-  SHEAF_CHECK(Generate({.name = name, .scale = 0.01, .dim = 4}, dir.path()).ok());
+  SHEAF_CHECK(
+      Generate({.name = name, .scale = 0.01, .dim = name == "varied" ? std::nullopt : std::optional(4U)},
+               dir.path())
+          .ok());
   return *Workload::Open(dir.path());
 }
 
@@ -59,7 +62,7 @@ TEST(GenerateTest, KestrelsExponentIsAboutPointEightAtFullSize) {
   tables.insert(tables.end(), 10, {450'000, 150});
   tables.insert(tables.end(), 15, {97'000, 140});
   tables.insert(tables.end(), 10, {4500, 38});
-  EXPECT_NEAR(FitPowerLaw(tables).exponent, 0.8, 0.03);
+  EXPECT_NEAR(FitExponent(tables), 0.8, 0.03);
 }
 
 TEST(GenerateTest, EachStormHitsOneShardWhateverTheShardCount) {
@@ -135,6 +138,57 @@ TEST(GenerateTest, HeavyHasAnswersOfEightHundredKilobytesAndNoHotRows) {
     ForEachId(workload, request, [&](size_t t, uint64_t id) { ASSERT_LT(++reads[std::pair(t, id)], 25); });
 }
 
+TEST(GenerateTest, VariedKeepsToItsRangesAndDrawsEveryKind) {
+  using testing::AllOf, testing::Ge, testing::Le;
+  std::set<std::tuple<Shape::Sizes, Shape::HotSet, bool, uint64_t, bool>> kinds;
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    const Shape shape = *Shape::Of({.name = "varied", .seed = seed});
+    double rows = 0, bytes = 0;
+    std::set<uint32_t> dims;
+    for (const Shape::Table& table : shape.tables) {
+      rows += table.load.rows;
+      bytes += 2.0 * table.dim * table.load.ids_per_request;
+      dims.insert(table.dim);
+    }
+    const auto [smallest, largest] = std::ranges::minmax(shape.loads(), {}, &TableLoad::rows);
+    ASSERT_THAT(shape.tables.size(), AllOf(Ge(10), Le(120)));
+    ASSERT_NEAR(rows, 20e6, 100);
+    ASSERT_NEAR(1.0 * largest.rows / smallest.rows, 1e5, 1e4);
+    ASSERT_THAT(bytes, AllOf(Ge(100e3), Le(900e3)));
+    ASSERT_THAT(shape.exponent, AllOf(Ge(0.5), Le(1.1)));
+    kinds.emplace(shape.sizes, shape.hot_set, shape.has_gusts,
+                  std::min<uint64_t>(shape.tables[0].id_stride, 2), dims.size() == 1);
+  }
+  EXPECT_EQ(kinds.size(), 2 * 3 * 2 * 3 * 2);
+}
+
+TEST(GenerateTest, VariedsRequestsAreAsItDrew) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const TempDir dir;
+    const Recipe recipe{.name = "varied", .scale = 0.002, .seed = seed};
+    const Shape shape = *Shape::Of(recipe);
+    SCOPED_TRACE(shape.Describe());
+    ASSERT_TRUE(Generate(recipe, dir.path()).ok());
+    const Workload workload = *Workload::Open(dir.path());
+    Reference reference(workload);
+    const auto tables = *reference.TablesAt(0);
+    double ids = 0, absent = 0, longest = 0;
+    for (uint32_t request = 0; request < workload.requests(); ++request) {
+      longest = std::max(longest, static_cast<double>(workload.ids(request).size()) / shape.ids());
+      ForEachId(workload, request, [&](size_t t, uint64_t id) {
+        ++ids;
+        absent += tables[t].Find(id) == nullptr ? 1 : 0;
+      });
+    }
+    EXPECT_NEAR(ids / workload.requests() / shape.ids(), 1, 0.1);
+    EXPECT_NEAR(absent / ids, shape.absent_share, 0.005);
+    EXPECT_THAT(longest,
+                shape.sizes == Shape::Sizes::kEven ? testing::DoubleEq(1) : testing::DoubleNear(8, 2));
+    EXPECT_EQ(workload.spec().bursts.has_value(), shape.has_gusts);
+    EXPECT_EQ(workload.spec().jumps_s.empty(), shape.hot_set == Shape::HotSet::kSteady);
+  }
+}
+
 class GrowthTest : public testing::TestWithParam<const char*> {};
 
 TEST_P(GrowthTest, NoRequestIsSentTwiceInTwoSeconds) {
@@ -151,7 +205,7 @@ TEST_P(GrowthTest, NoRequestIsSentTwiceInTwoSeconds) {
   EXPECT_EQ(contents.size(), workload.requests());
 }
 
-INSTANTIATE_TEST_SUITE_P(Standard, GrowthTest, testing::Values("kestrel", "storm", "gusty"));
+INSTANTIATE_TEST_SUITE_P(Standard, GrowthTest, testing::Values("kestrel", "storm", "gusty", "varied"));
 
 TEST(GenerateTest, ATraceThatWasReplacedDoesNotGrow) {
   const TempDir dir;

@@ -1,7 +1,10 @@
+#include <iostream>
+
 #include "bench/generate.h"
 #include "bench/ranker_processes.h"
 #include "bench/run.h"
 #include "bench/seeded_draft.h"
+#include "bench/shape.h"
 #include "cli/command.h"
 
 namespace sheaf::bench {
@@ -20,13 +23,17 @@ void AddGenerateCommand(Command& parent) {
   };
   Command& command = parent.Add("generate", "Write a standard workload");
   auto& flags = command.MakeFlags<Flags>();
-  command.Required("NAME", &flags.name, "kestrel, flat, storm, gusty or heavy")
+  command.Required("NAME", &flags.name, "kestrel, flat, storm, gusty, heavy or varied")
       .Required("OUT_DIR", &flags.dir, "A new folder, or an earlier workload to replace")
       .Option("--scale", &flags.scale, "Multiplies the 20 million rows")
-      .Option("--seed", &flags.seed, "The same seed gives the same files")
+      .Option("--seed", &flags.seed, "The same seed gives the same files; it also draws the shape of varied")
       .Option("--dim", &flags.dim, "float16 values in a row; default: 32")
       .Option("--seeded", &flags.seeded, "Write no rows or requests: whoever needs them works them out")
-      .OnRun([&flags] { return Generate(flags, flags.dir); });
+      .OnRun([&flags] {
+        SHEAF_TRY(Generate(flags, flags.dir));
+        std::cout << flags.name << ", seed " << flags.seed << ": " << Shape::Of(flags)->Describe() << '\n';
+        return Status();
+      });
 }
 
 void AddWriterFlags(Command& command, SystemOptions& system) {

@@ -45,15 +45,20 @@ TEST(Layout, OnlyAQuietRankerHasTheSmallCache) {
   EXPECT_EQ(MakeLayout({.rankers = 9}, TenCores())->router_cache_share, 0.001);
 }
 
-TEST(Layout, NoTwoReplicasOfAShardShareACore) {
+TEST(Layout, NodesAreDealtOverAllCoresAndNoTwoReplicasOfAShardShareOne) {
   for (size_t replicas = 1; replicas <= 5; ++replicas) {
     for (CoreList cores(replicas); cores.size() <= 32; cores.push_back(0)) {
       std::iota(cores.begin(), cores.end(), 100);
-      for (size_t shard = 0; shard < 180; ++shard) {
-        std::set<int> used;
-        for (size_t replica = 0; replica < replicas; ++replica)
-          used.insert(CoreOfReplica(cores, shard, replica, replicas));
-        ASSERT_EQ(used.size(), replicas) << "shard " << shard << " on " << cores.size() << " cores";
+      for (size_t shards = 1; shards <= 180; shards += shards < 40 ? 1 : 20) {
+        std::set<int> all;
+        for (size_t shard = 0; shard < shards; ++shard) {
+          std::set<int> used;
+          for (size_t replica = 0; replica < replicas; ++replica)
+            used.insert(CoreOfReplica(cores, shard, shards, replica, replicas));
+          ASSERT_EQ(used.size(), replicas) << "shard " << shard << " on " << cores.size() << " cores";
+          all.merge(used);
+        }
+        ASSERT_EQ(all.size(), std::min(cores.size(), shards * replicas)) << shards << " x " << replicas;
       }
     }
   }

@@ -25,6 +25,8 @@ std::vector<uint32_t> RowsAbove(std::span<const TableLoad> tables, double expone
   return counts;
 }
 
+}  // namespace
+
 std::vector<uint32_t> HottestRows(std::span<const TableLoad> tables, double exponent) {
   double wanted = 0;
   for (const TableLoad& table : tables) wanted += table.rows * kHotRowShare;
@@ -37,8 +39,6 @@ std::vector<uint32_t> HottestRows(std::span<const TableLoad> tables, double expo
   return RowsAbove(tables, exponent, high);
 }
 
-}  // namespace
-
 // Rank k gets the mass of the density x^-exponent between k + 1 and k + 2, which inverts in closed form.
 PowerLaw::PowerLaw(uint32_t rows, double exponent)
     : rows_(rows), power_(1 - exponent), span_(std::pow(rows + 1.0, power_) - 1) {}
@@ -49,20 +49,19 @@ uint32_t PowerLaw::Draw(double fraction) const {
   return std::min(static_cast<uint32_t>(std::pow(1 + fraction * span_, 1 / power_) - 1), rows_ - 1);
 }
 
-PowerLawFit FitPowerLaw(std::span<const TableLoad> tables) {
-  PowerLawFit fit;
-  double low = 0, high = kSteepest;
+double FitExponent(std::span<const TableLoad> tables) {
+  double low = 0, high = kSteepest, exponent = 0;
   for (int i = 0; i < kBisections / 2; ++i) {
-    fit.exponent = (low + high) / 2;
-    fit.hot_rows = HottestRows(tables, fit.exponent);
+    exponent = (low + high) / 2;
+    const std::vector<uint32_t> hot_rows = HottestRows(tables, exponent);
     double hot = 0, all = 0;
     for (size_t t = 0; t < tables.size(); ++t) {
-      hot += tables[t].ids_per_request * PowerLaw(tables[t].rows, fit.exponent).ShareOfFirst(fit.hot_rows[t]);
+      hot += tables[t].ids_per_request * PowerLaw(tables[t].rows, exponent).ShareOfFirst(hot_rows[t]);
       all += tables[t].ids_per_request;
     }
-    (hot / all * (1 - kAbsentLookupShare) < kHotLookupShare ? low : high) = fit.exponent;
+    (hot / all * (1 - kAbsentLookupShare) < kHotLookupShare ? low : high) = exponent;
   }
-  return fit;
+  return exponent;
 }
 
 }  // namespace sheaf::bench

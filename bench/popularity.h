@@ -32,13 +32,10 @@ class PowerLaw {
   double span_;
 };
 
-struct PowerLawFit {
-  double exponent = 0;
-  std::vector<uint32_t>
-      hot_rows;  // For each table: how many of its rows are among the hottest of all tables.
-};
+// For each table: how many of its rows are among the hottest of all tables.
+std::vector<uint32_t> HottestRows(std::span<const TableLoad> tables, double exponent);
 
 // The one exponent at which the hottest rows, over all tables together, draw their share of all lookups.
-PowerLawFit FitPowerLaw(std::span<const TableLoad> tables);
+double FitExponent(std::span<const TableLoad> tables);
 
 }  // namespace sheaf::bench

@@ -207,6 +207,7 @@ Json ReportJson(const Tally& tally) {
       {"offered", whole.offered},
       {"wrong", Wrong(tally)},
       {"errors", Errors(tally)},
+      {"refused", tally.count(Fate::kRefused)},
       {"partial", tally.count(Fate::kPartial)},
       {"in_doubt", tally.count(Fate::kInDoubt)},
       {"in_doubt_excused", tally.excused_doubts},

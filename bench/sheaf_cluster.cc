@@ -96,7 +96,8 @@ Status SheafCluster::PinNodeThreads(const LocalProcess& process) const {
   const std::optional<pid_t> pid = local_->Pid(process.name);
   const CoreList& cores = layout_.cores.servers;
   if (!pid || !layout_.pin || !process.shard || cores.size() < layout_.replicas) return {};
-  const int core = CoreOfReplica(cores, *process.shard, process.replica.value_or(0), layout_.replicas);
+  const int core =
+      CoreOfReplica(cores, *process.shard, layout_.shards, process.replica.value_or(0), layout_.replicas);
   if (PinThreads(*pid, kServingThread, {core})) return {};
   return Error(Code::kNotFound, process.name, " has no thread called ", kServingThread,
                " to pin; add --no-pin");

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numbers>
 #include <numeric>
 
 #include "base/status.h"
@@ -12,83 +13,55 @@
 namespace sheaf::bench {
 namespace {
 
-constexpr std::array<std::string_view, 5> kNames = {"kestrel", "flat", "storm", "gusty", "heavy"};
-constexpr uint32_t kFewestRows = 40;
-constexpr double kLargestScale = 500;
-constexpr uint32_t kUsualDim = 32;
-constexpr uint32_t kUsualIds = 4000;  // In a request.
 constexpr size_t kRequestsPerJob = 100;
 
 constexpr std::array<double, 2> kStormJumpsS = {5, 40};
 constexpr uint32_t kStormIds = 500;
-constexpr double kStormRepeatShare = 0.05;
 
 constexpr uint32_t kSmallIds = 100, kLargeIds = 20'000;
 constexpr double kSmallShare = 0.5, kLargeShare = 0.05;
-constexpr double kDriftEveryS = 7;
+// Log-normal sizes, of which one in a hundred is five times the mean.
+constexpr double kTailDeviation = 0.85, kLongestTail = 10;
+
+constexpr double kDriftEveryS = 7, kJumpEveryS = 17.5;
 constexpr size_t kStepsUntilAllNew = 5;
 constexpr size_t kDriftingOneIn = 10;  // Of the hot rows, at each step.
 
-constexpr std::array<uint32_t, 8> kHeavyDims = {8, 16, 32, 64, 96, 128, 192, 256};
-
-std::vector<TableLoad> StandardLoads(bool even, double scale) {
-  struct Group {
-    size_t count;
-    TableLoad load;
-  };
-  const std::vector<Group> kestrel = {
-      {5, {2'800'000, 4}}, {10, {450'000, 150}}, {15, {97'000, 140}}, {10, {4500, 38}}};
-  const std::vector<Group> flat = {{40, {500'000, 100}}};
-  std::vector<TableLoad> loads;
-  for (Group group : even ? flat : kestrel) {
-    group.load.rows = std::max(static_cast<uint32_t>(std::lround(group.load.rows * scale)), kFewestRows);
-    loads.insert(loads.end(), group.count, group.load);
-  }
-  return loads;
-}
-
 }  // namespace
 
+using enum Shape::HotSet;
+
 Result<StandardTraffic> StandardTraffic::Make(const Recipe& recipe) {
-  const auto bad = [](const auto&... why) { return Error(Code::kInvalidArgument, why...); };
-  const auto* const found = std::ranges::find(kNames, recipe.name);
-  if (found == kNames.end())
-    return bad("no workload is called \"", recipe.name, "\": try kestrel, flat, storm, gusty or heavy");
-  const auto kind = static_cast<Kind>(found - kNames.begin());
-  if (!(recipe.scale > 0 && recipe.scale <= kLargestScale))
-    return bad("--scale must be above 0 and at most ", kLargestScale);
-  if (kind == Kind::kHeavy && recipe.dim) return bad("heavy has dimensions of its own, so leave out --dim");
-  if (recipe.seeded && (kind == Kind::kStorm || kind == Kind::kGusty))
-    return bad("--seeded is for kestrel, flat and heavy");
-  SHEAF_TRY(ValidateShape({recipe.dim.value_or(kUsualDim), ElementType::kFloat16}).Within("--dim"));
-  StandardTraffic traffic(kind, recipe);
-  if (kind == Kind::kStorm) SHEAF_TRY(traffic.ChooseStormRows());
+  SHEAF_ASSIGN(Shape shape, Shape::Of(recipe));
+  StandardTraffic traffic(std::move(shape), recipe.seed);
+  if (traffic.shape_.hot_set == kStorms) SHEAF_TRY(traffic.ChooseStormRows());
   return traffic;
 }
 
-StandardTraffic::StandardTraffic(Kind kind, const Recipe& recipe) : kind_(kind) {
-  constexpr std::array<uint64_t, 4> kStrides = {1, 60, 1, uint64_t{1} << 32};
+StandardTraffic::StandardTraffic(Shape shape, uint64_t seed) : shape_(std::move(shape)) {
   constexpr double kGoldenSection = 0.6180339887;
-  const bool even = kind != Kind::kKestrel && kind != Kind::kGusty;
-  const std::vector<TableLoad> loads = StandardLoads(even, recipe.scale);
-  const PowerLawFit fit = even ? PowerLawFit() : FitPowerLaw(loads);
-  for (size_t t = 0; t < loads.size(); ++t) {
-    const uint32_t rows = loads[t].rows;
+  const bool even = shape_.popularity != Shape::Popularity::kPowerLaw;
+  const auto hottest = even ? std::vector<uint32_t>() : HottestRows(shape_.loads(), shape_.exponent);
+  for (size_t t = 0; t < shape_.tables.size(); ++t) {
+    const auto& [load, dim, id_stride] = shape_.tables[t];
     StandardTable table{
         .name = Cat(t < 10 ? "t0" : "t", t),
-        .dim = kind == Kind::kHeavy ? kHeavyDims[t % kHeavyDims.size()] : recipe.dim.value_or(kUsualDim),
-        .load = loads[t],
-        .hot_rows = even ? std::max(static_cast<uint32_t>(rows * kHotRowShare), 1U) : fit.hot_rows[t],
-        .id_salt = Seeded(recipe.seed, Stream::kIds, t).Next(),
-        .id_stride = kind == Kind::kStorm ? kStrides[t % kStrides.size()] : 0,
-        .rank_step = static_cast<uint64_t>(rows * kGoldenSection)};
-    while (std::gcd(table.rank_step, uint64_t{rows}) != 1) ++table.rank_step;
+        .dim = dim,
+        .load = load,
+        .hot_rows = even ? std::max(static_cast<uint32_t>(load.rows * kHotRowShare), 1U) : hottest[t],
+        .id_salt = Seeded(seed, Stream::kIds, t).Next(),
+        .id_stride = id_stride,
+        .rank_step = static_cast<uint64_t>(load.rows * kGoldenSection)};
+    while (std::gcd(table.rank_step, uint64_t{load.rows}) != 1) ++table.rank_step;
     tables_.push_back(std::move(table));
-    if (!even) laws_.emplace_back(rows, fit.exponent);
+    if (!even) laws_.emplace_back(load.rows, shape_.exponent);
   }
-  if (kind == Kind::kStorm) jumps_s_.assign(kStormJumpsS.begin(), kStormJumpsS.end());
-  for (int step = 1; kind == Kind::kGusty && step * kDriftEveryS < kStandardDurationS; ++step)
-    jumps_s_.push_back(step * kDriftEveryS);
+  if (shape_.hot_set == kStorms) {
+    jumps_s_.assign(kStormJumpsS.begin(), kStormJumpsS.end());
+  } else if (shape_.hot_set != kSteady) {
+    const double step_s = shape_.hot_set == kJumps ? kJumpEveryS : kDriftEveryS;
+    for (int step = 1; step * step_s < kStandardDurationS; ++step) jumps_s_.push_back(step * step_s);
+  }
 }
 
 // Shards own contiguous ranges of keys, so the cold rows with the lowest keys share the first shard at any
@@ -110,13 +83,17 @@ Status StandardTraffic::ChooseStormRows() {
   });
 }
 
-// At each of gusty's steps, some of the hot rows hand their traffic to cold ones, a quarter of the table
-// away. Once, all popularity moves by half of the table instead.
+// At each step of a drift, some of the hot rows hand their traffic to cold ones, a quarter of the table away.
+// In a jump all popularity moves: by a quarter of the table, or by half if there is drift too.
 uint64_t StandardTraffic::Drifted(size_t table, uint32_t rank, size_t phase) const {
-  if (kind_ != Kind::kGusty) return rank;
-  const bool has_drifted =
-      rank < tables_[table].hot_rows && (rank + table) % kDriftingOneIn < phase % kStepsUntilAllNew;
-  const uint64_t quarters = (phase / kStepsUntilAllNew * 2) + (has_drifted ? 1 : 0);
+  const auto drift = [&](size_t steps) {
+    return rank < tables_[table].hot_rows && (rank + table) % kDriftingOneIn < steps ? 1U : 0U;
+  };
+  uint64_t quarters = 0;
+  if (shape_.hot_set == kDrifts) quarters = drift(phase);
+  if (shape_.hot_set == kJumps) quarters = phase;
+  if (shape_.hot_set == kDriftsAndJumps)
+    quarters = (phase / kStepsUntilAllNew * 2) + drift(phase % kStepsUntilAllNew);
   return rank + (quarters * tables_[table].rows() / 4);
 }
 
@@ -132,17 +109,26 @@ std::vector<uint32_t> StandardTraffic::HotPositions(size_t table, size_t phase) 
   return positions;
 }
 
+uint32_t StandardTraffic::DrawSize(Random& random) const {
+  const uint32_t usual = shape_.ids();
+  if (shape_.sizes == Shape::Sizes::kEven) return usual;
+  const double draw = random.Fraction();
+  if (shape_.sizes == Shape::Sizes::kSmallAndLarge)
+    return draw < kSmallShare ? kSmallIds : draw < kSmallShare + kLargeShare ? kLargeIds : usual;
+  const double normal =
+      std::sqrt(-2 * std::log(1 - draw)) * std::cos(2 * std::numbers::pi * random.Fraction());
+  const double factor = std::exp(kTailDeviation * (normal - kTailDeviation / 2));
+  return static_cast<uint32_t>(std::ceil(usual * std::min(factor, kLongestTail)));
+}
+
 // Each table keeps its share of a request of any size, rounded up or down at random so that the sum is exact.
 void StandardTraffic::DrawLengths(Random random, std::span<uint32_t> lengths) const {
-  const double size = kind_ == Kind::kGusty ? random.Fraction() : 1;
-  const uint32_t ids = size < kSmallShare                 ? kSmallIds
-                       : size < kSmallShare + kLargeShare ? kLargeIds
-                                                          : kUsualIds;
-  uint32_t owed = random.Below(kUsualIds);
+  const uint32_t usual = shape_.ids(), ids = DrawSize(random);
+  uint32_t owed = random.Below(usual);
   for (size_t t = 0; t < tables_.size(); ++t) {
     owed += tables_[t].load.ids_per_request * ids;
-    lengths[t] = owed / kUsualIds;
-    owed %= kUsualIds;
+    lengths[t] = owed / usual;
+    owed %= usual;
   }
 }
 
@@ -150,22 +136,22 @@ void StandardTraffic::DrawLengths(Random random, std::span<uint32_t> lengths) co
 uint64_t StandardTraffic::DrawId(size_t table, size_t phase, double boost, Random& random) const {
   const StandardTable& rows = tables_[table];
   const double kind = random.Fraction() / boost;
-  if (kind < kAbsentLookupShare) return rows.IdAt(uint64_t{rows.rows()} + random.Below(rows.rows()));
+  if (kind < shape_.absent_share) return rows.IdAt(uint64_t{rows.rows()} + random.Below(rows.rows()));
   if (!laws_.empty()) return rows.IdOfRank(Drifted(table, laws_[table].Draw(random.Fraction()), phase));
-  if (kind_ == Kind::kHeavy) return rows.IdAt(random.Below(rows.rows()));
-  if (kind < kAbsentLookupShare + kHotLookupShare) return rows.IdOfRank(random.Below(rows.hot_rows));
+  if (shape_.popularity == Shape::Popularity::kUniform) return rows.IdAt(random.Below(rows.rows()));
+  if (kind < shape_.absent_share + kHotLookupShare) return rows.IdOfRank(random.Below(rows.hot_rows));
   return rows.IdOfRank(rows.hot_rows + random.Below(rows.rows() - rows.hot_rows));
 }
 
 void StandardTraffic::DrawIds(Random random, size_t phase, std::span<const uint32_t> lengths,
                               std::span<uint64_t> ids) const {
-  const bool is_storming = kind_ == Kind::kStorm && phase > 0;
-  const double boost = is_storming ? 1.0 * kUsualIds / (kUsualIds - kStormIds) : 1;
+  const bool is_storming = shape_.hot_set == kStorms && phase > 0;
+  const double boost = is_storming ? 1.0 * shape_.ids() / (shape_.ids() - kStormIds) : 1;
   for (size_t t = 0; t < tables_.size(); ++t) {
     const auto storm = is_storming ? tables_[t].storm_ranks.at(phase - 1) : std::span<const uint32_t>();
     auto size = static_cast<uint32_t>(lengths[t] - storm.size());
     for (uint32_t i = 0; i < size; ++i) {
-      const bool repeats = kind_ == Kind::kStorm && i > 0 && random.Fraction() < kStormRepeatShare;
+      const bool repeats = shape_.repeat_share > 0 && i > 0 && random.Fraction() < shape_.repeat_share;
       ids[i] = repeats ? ids[random.Below(i)] : DrawId(t, phase, boost, random);
     }
     for (const uint32_t rank : storm) {

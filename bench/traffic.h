@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/random.h"
 #include "bench/popularity.h"
+#include "bench/shape.h"
 #include "bench/workload.h"
 
 namespace sheaf::bench {
@@ -41,17 +42,12 @@ struct StandardTable {
   uint64_t IdOfRank(uint64_t rank) const { return IdAt(PositionOfRank(rank)); }
 };
 
-// Independent random numbers for each part of a workload, so that parts can be made in any order.
-enum class Stream : uint8_t { kIds, kVectors, kDelta, kRequest, kArrivals, kFaults, kLengths };
-inline Random Seeded(uint64_t seed, Stream stream, uint64_t a = 0, uint64_t b = 0) {
-  return Random(Mix(Mix(Mix(seed) + static_cast<uint64_t>(stream)) + a) + b);
-}
-
 // The traffic has one phase more than it has jumps, and the requests of a phase are alike. Thread-safe.
 class StandardTraffic {
  public:
   static Result<StandardTraffic> Make(const Recipe& recipe);
 
+  const Shape& shape() const { return shape_; }
   const std::vector<StandardTable>& tables() const { return tables_; }
   const std::vector<double>& jumps_s() const { return jumps_s_; }
 
@@ -62,16 +58,15 @@ class StandardTraffic {
   Status WriteRequests(uint64_t seed, std::span<const uint32_t> phases, const RequestFiles& files) const;
 
  private:
-  enum class Kind : uint8_t { kKestrel, kFlat, kStorm, kGusty, kHeavy };
-
-  StandardTraffic(Kind kind, const Recipe& recipe);
+  StandardTraffic(Shape shape, uint64_t seed);
   Status ChooseStormRows();
   uint64_t Drifted(size_t table, uint32_t rank, size_t phase) const;
+  uint32_t DrawSize(Random& random) const;
   void DrawLengths(Random random, std::span<uint32_t> lengths) const;
   uint64_t DrawId(size_t table, size_t phase, double boost, Random& random) const;
   void DrawIds(Random random, size_t phase, std::span<const uint32_t> lengths, std::span<uint64_t> ids) const;
 
-  Kind kind_;
+  Shape shape_;
   std::vector<StandardTable> tables_;
   std::vector<PowerLaw> laws_;  // One for each table, or none.
   std::vector<double> jumps_s_;
