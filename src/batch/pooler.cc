@@ -10,46 +10,76 @@
 namespace sheaf {
 namespace {
 
-template <class T, size_t kLanes>
-using Vector [[gnu::vector_size(kLanes * sizeof(T))]] = T;
+using lanes::Isa;
 
-// Widens that many elements, exactly, and adds them to `sum`.
-template <bool kAvx2, ElementType kType, size_t kLanes>
-[[gnu::always_inline]] inline void AddLanes(const std::byte* row, const float* weight, float* sum) {
-  using Floats = Vector<float, kLanes>;
-  using Words = Vector<uint32_t, kLanes>;
-  Floats values;
-  if constexpr (kType == ElementType::kFloat32) {
-    std::memcpy(&values, row, sizeof values);
-  } else if constexpr (ElementBytes(kType) == 1) {
-    Vector<std::conditional_t<kType == ElementType::kInt8, int8_t, uint8_t>, kLanes> bytes;
-    std::memcpy(&bytes, row, sizeof bytes);
-    values = __builtin_convertvector(__builtin_convertvector(bytes, Vector<int32_t, kLanes>), Floats);
-  } else if constexpr (kAvx2 && kType == ElementType::kFloat16) {
-    Vector<uint16_t, kLanes> halves;
-    std::memcpy(&halves, row, sizeof halves);
-    asm("vcvtph2ps %1, %0" : "=x"(values) : "x"(halves));
-  } else {
-    Vector<uint16_t, kLanes> halves;
-    std::memcpy(&halves, row, sizeof halves);
-    const Words bits = __builtin_convertvector(halves, Words);
-    Words widened = bits << 16;
-    if constexpr (kType == ElementType::kFloat16) {
-      constexpr uint32_t kRebias = (127 - 15) << 23;
-      const Words exponent = bits & 0x7c00;
-      const Words normal = ((bits & 0x7fff) << 13) + kRebias;
-      const Floats subnormal =
-          __builtin_convertvector(reinterpret_cast<Vector<int32_t, kLanes>>(bits & 0x3ff), Floats) * 0x1p-24F;
-      const Words finite = exponent == 0 ? reinterpret_cast<Words>(subnormal) : normal;
-      widened = (widened & 0x8000'0000) | (exponent == 0x7c00 ? normal + kRebias : finite);
-    }
-    values = reinterpret_cast<Floats>(widened);
+// Some rows of one bag.
+struct Stretch {
+  std::span<const std::byte* const> rows;
+  const RowStatus* statuses;
+  const float* weights;  // or null
+  size_t dim;
+  bool starts_bag;
+  float* sum;
+  // What AddBlock() saw.
+  uint32_t absent = 0;
+  bool unavailable = false;
+};
+
+// Adds up `kVectors * kLanes` columns, in registers.
+template <Isa kIsa, ElementType kType, bool kWeighted, size_t kLanes, size_t kVectors>
+[[gnu::always_inline]] inline void AddBlock(Stretch& stretch, size_t first) {
+  using Floats = lanes::Vector<float, kLanes>;
+  float* const out = stretch.sum + first;
+  Floats totals[kVectors];  // NOLINT(*-c-arrays): keeps the attribute
+#pragma GCC unroll 8
+  for (size_t v = 0; v < kVectors; ++v) {
+    Floats total{};
+    if (!stretch.starts_bag) [[unlikely]]
+      std::memcpy(&total, out + (v * kLanes), sizeof total);
+    totals[v] = total;
   }
-  if (weight != nullptr) values *= *weight;
-  Floats total;
-  std::memcpy(&total, sum, sizeof total);
-  total += values;
-  std::memcpy(sum, &total, sizeof total);
+  stretch.absent = 0;
+  for (size_t i = 0; i < stretch.rows.size(); ++i) {
+    if (stretch.statuses[i] != RowStatus::kFound) [[unlikely]] {
+      ++stretch.absent;
+      stretch.unavailable |= stretch.statuses[i] == RowStatus::kUnavailable;
+      continue;
+    }
+    const std::byte* const row = stretch.rows[i];
+    const float weight = kWeighted ? stretch.weights[i] : 1.0F;
+    const auto [scale, bias] = lanes::ScalingOf<kIsa, kType>(row, stretch.dim);
+    // Only a block of one column can start within a byte, and an even dimension leaves none.
+    const std::byte* const block = row + lanes::OffsetOf(kType, first);
+#pragma GCC unroll 8
+    for (size_t v = 0; v < kVectors; ++v) {
+      Floats values;
+      lanes::Widen<kIsa, kType, kLanes>(block, v * kLanes, values);
+      if constexpr (IsRowwise(kType)) {
+        Floats total = totals[v] + (bias * weight);
+        lanes::AddFused<kIsa, kLanes>(values, scale * weight, total);
+        totals[v] = total;
+      } else {
+        totals[v] += values * weight;
+      }
+    }
+  }
+#pragma GCC unroll 8
+  for (size_t v = 0; v < kVectors; ++v) {
+    const Floats total = totals[v];
+    std::memcpy(out + (v * kLanes), &total, sizeof total);
+  }
+}
+
+// Adds up the columns from `first` on, in blocks of `kColumns` and then in ever narrower ones.
+template <Isa kIsa, ElementType kType, bool kWeighted,
+          size_t kColumns = (kIsa == Isa::kAny ? 1 : 8) * lanes::MostLanes(kIsa)>
+[[gnu::always_inline]] inline void AddColumns(Stretch& stretch, size_t first = 0) {
+  constexpr size_t kLanes = kColumns < 8 ? 1 : std::min(kColumns, lanes::MostLanes(kIsa));
+  for (; first + kColumns <= stretch.dim; first += kColumns)
+    AddBlock<kIsa, kType, kWeighted, kLanes, kColumns / kLanes>(stretch, first);
+  if constexpr (kColumns > 1) {
+    if (first < stretch.dim) AddColumns<kIsa, kType, kWeighted, kColumns / 2>(stretch, first);
+  }
 }
 
 }  // namespace
@@ -104,24 +134,20 @@ void Pooler::OpenFeature() {
   }
 }
 
-Pooler::Pooler(const Pooling& pooling, std::span<const TableShape> shapes)
-    : pooling_(pooling),
+Pooler::Pooler(const Pooling& pooling, std::span<const TableShape> shapes, Isa isa)
+    : isa_(isa),
+      pooling_(pooling),
       shapes_(shapes),
       weights_(pooling.weights.empty() ? nullptr : pooling.weights.data()),
       sum_(pooling.vectors.data()) {
-  std::fegetenv(&hosts_mode_);
-  std::fesetenv(FE_DFL_ENV);
   Add({}, nullptr);  // closes the empty bags at the start
 }
 
-Pooler::~Pooler() { std::fesetenv(&hosts_mode_); }
-
-// Goes on until the feature ends or a bag needs more rows, and returns how many it took. With a constant
-// `kDim`, the sum stays in registers.
-template <bool kAvx2, ElementType kType, size_t kDim>
+// Goes on until the feature ends or a bag needs more rows, and returns how many it took. A constant
+// `kDim` spares short rows the choice of blocks.
+template <Isa kIsa, ElementType kType, size_t kDim>
 [[gnu::always_inline]] inline size_t Pooler::AddBags(std::span<const std::byte* const> rows,
                                                      const RowStatus* statuses) {
-  constexpr size_t kLanes = 8;
   const size_t dim = kDim != 0 ? kDim : shape_.dim;
   const uint32_t* const lengths = pooling_.lengths.data();
   RowStatus* const bag_statuses = pooling_.bag_statuses.data();
@@ -133,33 +159,17 @@ template <bool kAvx2, ElementType kType, size_t kDim>
   OpenBag open = open_;
   size_t i = 0;
   for (; bag < end; ++bag, out += dim, open = {}) {
-    Vector<float, kLanes> registers[std::max<size_t>(kDim / kLanes, 1)] =
-        {};  // NOLINT(*-c-arrays): keeps the attribute
-    float* const sum = kDim != 0 ? reinterpret_cast<float*>(registers) : out;
-    if (kDim != 0 && open.added > 0) std::memcpy(sum, out, dim * sizeof(float));
-    if (kDim == 0 && open.added == 0) std::fill_n(sum, dim, 0.0F);
     const size_t count = std::min<size_t>(lengths[bag] - open.added, rows.size() - i);
-    for (const size_t last = i + count; i < last; ++i) {
-      if (statuses[i] != RowStatus::kFound) {
-        open.unavailable |= statuses[i] == RowStatus::kUnavailable;
-        continue;
-      }
-      ++open.found;
-      const std::byte* const row = rows[i];
-      const float* const weight = weights != nullptr ? weights + i : nullptr;
-      size_t at = 0;
-#pragma GCC unroll 4
-      for (; at + kLanes <= dim; at += kLanes)
-        AddLanes<kAvx2, kType, kLanes>(row + (at * ElementBytes(kType)), weight, sum + at);
-      for (; at < dim; ++at) AddLanes<false, kType, 1>(row + (at * ElementBytes(kType)), weight, sum + at);
+    Stretch stretch{rows.subspan(i, count), statuses + i, nullptr, dim, open.added == 0, out};
+    if (weights != nullptr) {
+      stretch.weights = weights + i;
+      AddColumns<kIsa, kType, true>(stretch);
+    } else {
+      AddColumns<kIsa, kType, false>(stretch);
     }
-    if (kDim != 0) {
-#pragma GCC unroll 4
-      for (size_t at = 0; at != kDim / kLanes; ++at) {
-        const Vector<float, kLanes> lanes = registers[at];
-        std::memcpy(out + (at * kLanes), &lanes, sizeof lanes);
-      }
-    }
+    i += count;
+    open.found += count - stretch.absent;
+    open.unavailable |= stretch.unavailable;
     open.added += count;
     if (open.added < lengths[bag]) break;
 
@@ -178,48 +188,28 @@ template <bool kAvx2, ElementType kType, size_t kDim>
   return i;
 }
 
-template <bool kAvx2>
-[[gnu::always_inline]] inline size_t Pooler::AddToFeature(std::span<const std::byte* const> rows,
-                                                          const RowStatus* statuses) {
-  using enum ElementType;
-  switch (shape_.type) {
-    case kFloat32:
-      if (shape_.dim == 16) return AddBags<kAvx2, kFloat32, 16>(rows, statuses);
-      if (shape_.dim == 32) return AddBags<kAvx2, kFloat32, 32>(rows, statuses);
-      return AddBags<kAvx2, kFloat32, 0>(rows, statuses);
-    case kFloat16:
-      if (shape_.dim == 16) return AddBags<kAvx2, kFloat16, 16>(rows, statuses);
-      if (shape_.dim == 32) return AddBags<kAvx2, kFloat16, 32>(rows, statuses);
-      return AddBags<kAvx2, kFloat16, 0>(rows, statuses);
-    case kBfloat16:
-      return AddBags<kAvx2, kBfloat16, 0>(rows, statuses);
-    case kInt8:
-      return AddBags<kAvx2, kInt8, 0>(rows, statuses);
-    default:
-      return AddBags<kAvx2, kUint8, 0>(rows, statuses);
-  }
-}
-
-// Not SHEAF_VECTORISED, since no compiler's clone would use the instruction that widens float16.
-#if defined(__x86_64__) && !defined(__clang__)
-[[gnu::target("avx2,f16c")]] size_t Pooler::AddWithAvx2(std::span<const std::byte* const> rows,
-                                                        const RowStatus* statuses) {
-  return AddToFeature<true>(rows, statuses);
-}
-#endif
-
-void Pooler::Add(std::span<const std::byte* const> rows, const RowStatus* statuses) {
-  const auto add = [&] {
-#if defined(__x86_64__) && !defined(__clang__)
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("f16c")) return AddWithAvx2(rows, statuses);
-#endif
-    return AddToFeature<false>(rows, statuses);
-  };
-  do {
-    OpenFeature();
-    const size_t taken = add();
+// The rows that are still to be added.
+struct Pooler::Adding {
+  template <Isa kIsa, ElementType kType>
+  [[gnu::always_inline]] void Run() {
+    const uint32_t dim = pooler.shape_.dim;
+    const size_t taken = dim == 16   ? pooler.AddBags<kIsa, kType, 16>(rows, statuses)
+                         : dim == 32 ? pooler.AddBags<kIsa, kType, 32>(rows, statuses)
+                                     : pooler.AddBags<kIsa, kType, 0>(rows, statuses);
     rows = rows.subspan(taken);
     statuses += taken;
+  }
+
+  Pooler& pooler;
+  std::span<const std::byte* const> rows;
+  const RowStatus* statuses;
+};
+
+void Pooler::Add(std::span<const std::byte* const> rows, const RowStatus* statuses) {
+  Adding adding{*this, rows, statuses};
+  do {
+    OpenFeature();
+    lanes::Run(isa_, shape_.type, adding);
   } while (bag_ == features_end_ && bag_ < pooling_.lengths.size());
 }
 

@@ -1,10 +1,10 @@
 // Adds up the rows of each bag.
 #pragma once
 
-#include <cfenv>
 #include <cstddef>
 #include <span>
 
+#include "batch/lanes.h"
 #include "sheaf/lookup.h"
 
 namespace sheaf {
@@ -22,10 +22,7 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes, con
 // While it lives, its thread has the default floating-point mode, whatever the host has set.
 class Pooler {
  public:
-  Pooler(const Pooling& pooling, std::span<const TableShape> shapes);
-  Pooler(const Pooler&) = delete;
-  Pooler& operator=(const Pooler&) = delete;
-  ~Pooler();
+  Pooler(const Pooling& pooling, std::span<const TableShape> shapes, lanes::Isa isa = lanes::BestIsa());
 
   // A row is read only if it is kFound. All bags have been written once the last row has been added.
   void Add(std::span<const std::byte* const> rows, const RowStatus* statuses);
@@ -37,14 +34,14 @@ class Pooler {
     bool unavailable = false;
   };
 
+  struct Adding;
+
   void OpenFeature();
-  size_t AddWithAvx2(std::span<const std::byte* const> rows, const RowStatus* statuses);
-  template <bool kAvx2>
-  size_t AddToFeature(std::span<const std::byte* const> rows, const RowStatus* statuses);
-  template <bool kAvx2, ElementType kType, size_t kDim>
+  template <lanes::Isa kIsa, ElementType kType, size_t kDim>
   size_t AddBags(std::span<const std::byte* const> rows, const RowStatus* statuses);
 
-  std::fenv_t hosts_mode_{};
+  const lanes::DefaultMode default_mode_;
+  const lanes::Isa isa_;
   const Pooling& pooling_;
   const std::span<const TableShape> shapes_;
   const float* weights_;  // from the next row's on, or null

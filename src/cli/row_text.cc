@@ -1,9 +1,6 @@
 #include "cli/row_text.h"
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
-#include <limits>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -29,31 +26,6 @@ Status AppendIds(std::string_view list, std::vector<SpelledId>& ids) {
     start = end;
   }
   return {};
-}
-
-float HalfToFloat(uint16_t half) {
-  const int exponent = half >> 10 & 0x1f;
-  const int fraction = half & 0x3ff;
-  float magnitude =
-      std::ldexp(static_cast<float>(exponent == 0 ? fraction : fraction | 0x400), std::max(exponent, 1) - 25);
-  if (exponent == 0x1f) magnitude = fraction == 0 ? std::numeric_limits<float>::infinity() : std::nanf("");
-  return (half & 0x8000) != 0 ? -magnitude : magnitude;
-}
-
-float ValueAt(const std::byte* element, ElementType type) {
-  switch (type) {
-    case ElementType::kFloat32:
-      return Load<float>(element);
-    case ElementType::kFloat16:
-      return HalfToFloat(Load<uint16_t>(element));
-    case ElementType::kBfloat16:
-      return std::bit_cast<float>(uint32_t{Load<uint16_t>(element)} << 16);
-    case ElementType::kInt8:
-      return Load<int8_t>(element);
-    case ElementType::kUint8:
-      return Load<uint8_t>(element);
-  }
-  return 0;
 }
 
 }  // namespace
@@ -95,13 +67,13 @@ std::string Hex(ByteSpan bytes) {
   return text;
 }
 
-std::string PreviewRow(ByteSpan row, ElementType type) {
-  const size_t count = row.size() / ElementBytes(type);
+std::string PreviewRow(ByteSpan row, TableShape shape) {
+  std::vector<float> values(shape.dim);
+  if (const Status status = Dequantize(shape, row, values); !status.ok()) return status.message();
   std::string text = "[";
-  for (size_t i = 0; i < std::min(count, kPreviewValues); ++i) {
-    text += Cat(i == 0 ? "" : ", ", ValueAt(&row[i * ElementBytes(type)], type));
-  }
-  return text + (count > kPreviewValues ? ", ...]" : "]");
+  for (size_t i = 0; i < std::min(values.size(), kPreviewValues); ++i)
+    text += Cat(i == 0 ? "" : ", ", values[i]);
+  return text + (values.size() > kPreviewValues ? ", ...]" : "]");
 }
 
 }  // namespace sheaf

@@ -36,6 +36,6 @@ std::string_view RowStatusName(RowStatus status);
 std::string Hex(ByteSpan bytes);
 
 // The row's first few values, such as "[0.5, -1, ...]".
-std::string PreviewRow(ByteSpan row, ElementType type);
+std::string PreviewRow(ByteSpan row, TableShape shape);
 
 }  // namespace sheaf

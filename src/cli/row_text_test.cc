@@ -46,9 +46,9 @@ TEST(RowTextTest, RowsAreShownAsBytesAndAsValues) {
   const std::array<uint16_t, 4> halves = {0x3800, 0xc000, 0x0001, 0x7c00};
   const ByteSpan row = std::as_bytes(std::span(halves));
   EXPECT_EQ(Hex(row), "003800c00100007c");
-  EXPECT_EQ(PreviewRow(row, ElementType::kFloat16), "[0.5, -2, 5.9604645e-08, inf]");
-  EXPECT_EQ(PreviewRow(row.subspan(2, 2), ElementType::kBfloat16), "[-2]");
-  EXPECT_EQ(PreviewRow(row, ElementType::kInt8), "[0, 56, 0, -64, 1, 0, ...]");
+  EXPECT_EQ(PreviewRow(row, {4, ElementType::kFloat16}), "[0.5, -2, 5.9604645e-08, inf]");
+  EXPECT_EQ(PreviewRow(row.subspan(2, 2), {1, ElementType::kBfloat16}), "[-2]");
+  EXPECT_EQ(PreviewRow(row, {8, ElementType::kInt8}), "[0, 56, 0, -64, 1, 0, ...]");
 }
 
 }  // namespace

@@ -138,7 +138,7 @@ Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const st
   const Bags& bags = lookup.bags;
   v1::LookupResponse response;
   static_assert(v1::ELEMENT_TYPE_FLOAT32 == 1 + static_cast<int>(ElementType::kFloat32) &&
-                v1::ELEMENT_TYPE_UINT8 == 1 + static_cast<int>(ElementType::kUint8));
+                v1::ELEMENT_TYPE_INT4_ROWWISE == 1 + static_cast<int>(ElementType::kInt4Rowwise));
   response.set_version(answer.version);
   response.set_complete(answer.complete);
   response.set_cluster(cluster);

@@ -37,6 +37,8 @@ TypeNames NamesOf(ElementType type) {
     case ElementType::kInt8:
       return {"|i1", "I8"};
     case ElementType::kUint8:
+    case ElementType::kInt8Rowwise:
+    case ElementType::kInt4Rowwise:
       break;
   }
   return {"|u1", "U8"};
@@ -156,7 +158,7 @@ Status WriteTables(const fs::path& folder, const Manifest& version,
     SHEAF_TRY(vectors.Open(folder, table.name, i,
                            {"vectors",
                             NamesOf(table.shape.type),
-                            {table.rows, table.shape.dim},
+                            {table.rows, table.shape.columns()},
                             table.rows * table.shape.row_bytes()}));
     SHEAF_TRY(fill(table, [&](ByteSpan some_ids, ByteSpan rows) {
       SHEAF_TRY(ids.Append(some_ids));

@@ -44,7 +44,10 @@ Status ValidateTableName(std::string_view name) {
 }
 
 Status ValidateShape(TableShape shape) {
-  if (shape.type > ElementType::kUint8) return Error(Code::kInvalidArgument, "unknown element type");
+  if (shape.type > ElementType::kInt4Rowwise) return Error(Code::kInvalidArgument, "unknown element type");
+  if (IsRowwise(shape.type) && shape.dim == 0) return Error(Code::kInvalidArgument, "a row has no values");
+  if (shape.type == ElementType::kInt4Rowwise && shape.dim % 2 != 0)
+    return Error(Code::kInvalidArgument, "int4_rowwise has an even dimension, not ", shape.dim);
   if (shape.dim == 0 || shape.row_bytes() > kMaxRowBytes) {
     return Error(Code::kInvalidArgument, "a row has 1 to ", kMaxRowBytes, " bytes, not ", shape.row_bytes());
   }

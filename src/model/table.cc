@@ -8,7 +8,8 @@
 namespace sheaf {
 namespace {
 
-constexpr std::array<std::string_view, 5> kTypeNames = {"float32", "float16", "bfloat16", "int8", "uint8"};
+constexpr std::array<std::string_view, 7> kTypeNames = {"float32", "float16",      "bfloat16",    "int8",
+                                                        "uint8",   "int8_rowwise", "int4_rowwise"};
 
 }  // namespace
 
@@ -21,7 +22,7 @@ Result<ElementType> ParseElementType(std::string_view name) {
   const auto* found = std::ranges::find(kTypeNames, name);
   if (found == kTypeNames.end()) {
     return Error(Code::kInvalidArgument, "unknown element type \"", name,
-                 "\": use float32, float16, bfloat16, int8 or uint8");
+                 "\": use float32, float16, bfloat16, int8, uint8, int8_rowwise or int4_rowwise");
   }
   return static_cast<ElementType>(found - kTypeNames.begin());
 }

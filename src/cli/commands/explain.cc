@@ -49,7 +49,7 @@ void Print(const ExplainFlags& flags, const Manifest& manifest, bool in_doubt, c
       detail = reply.status().ToString();
       replica.Set("error", detail);
     } else if (*reply) {
-      detail = PreviewRow(**reply, table.shape.type);
+      detail = PreviewRow(**reply, table.shape);
       replica.Set("hex", Hex(**reply));
     }
     replicas.Push(replica);

@@ -84,7 +84,7 @@ void Print(const std::vector<TableIds>& tables, const Rows& rows, bool json) {
         list.Push(found ? entry.Set("hex", Hex(row)) : entry);
       } else {
         text.Add({tables[t].table, id.ToString(), Cat(RowStatusName(status)),
-                  found ? PreviewRow(row, rows.shapes[t].type) : ""});
+                  found ? PreviewRow(row, rows.shapes[t]) : ""});
       }
     }
     by_table.Set(tables[t].table, list);
