@@ -99,7 +99,9 @@ package: env build libraries
 	rm -rf dist
 	cd build/release && cpack
 	mkdir dist && mv build/release/*.deb dist/
-	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(IN_ENV) pip wheel --no-index --no-deps --no-build-isolation --wheel-dir dist .
+	later=$$(scripts/python-env.sh python/later-python.yml) && \
+	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(IN_ENV) pip wheel --no-index --no-deps --no-build-isolation --wheel-dir dist \
+	    -Cwheel.py-api=cp311 -Ccmake.define.SHEAF_LATER_PYTHON="$$later" .
 
 test-package: package
 	$(IN_ENV) pytest tests/packaging

@@ -5,19 +5,36 @@ execute_process(COMMAND ${Python_EXECUTABLE} -m nanobind --cmake_dir OUTPUT_VARI
                 OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
 find_package(nanobind CONFIG REQUIRED)
 
-nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE native/destinations.cc native/gil.cc native/input.cc
-                    native/log_queue.cc native/long_calls.cc native/lookups.cc
-                    native/models.cc native/module.cc native/query.cc native/reply.cc native/writer.cc)
-target_link_libraries(_native PRIVATE sheaf_guest sheaf_client sheaf_writer)
-# Debian puts its own NumPy's headers among Python's, so those of the NumPy that is in use must come first.
-target_include_directories(_native SYSTEM BEFORE PRIVATE ${Python_NumPy_INCLUDE_DIRS})
-# Without NDEBUG, nanobind checks for the GIL at every change of a reference count.
-target_compile_definitions(_native PRIVATE NDEBUG SHEAF_VERSION="${PROJECT_VERSION}")
-# The module brings its own C++ runtime and shows only its entry point, so it loads beside any other extension.
-target_link_options(_native PRIVATE -static-libstdc++ -Wl,--exclude-libs,ALL)
+file(GLOB sources CONFIGURE_DEPENDS native/*.cc)
+nanobind_add_module(_native NB_SUPPRESS_WARNINGS NOMINSIZE ${sources})
+set(extensions _native)
+
+# nanobind has the stable ABI only from Python 3.12, so a wheel for 3.11 and later holds the module twice.
+# Python 3.11 prefers the file with its own suffix.
+set(SHEAF_LATER_PYTHON "" CACHE PATH "The prefix of a Python after 3.11, for a second module with the stable ABI")
+if(SHEAF_LATER_PYTHON)
+  file(GLOB later_headers ${SHEAF_LATER_PYTHON}/include/python3.*)
+  add_library(_native_abi3 MODULE ${sources} ${NB_DIR}/src/nb_combined.cpp)
+  target_include_directories(_native_abi3 SYSTEM PRIVATE ${later_headers} ${NB_DIR}/include ${NB_DIR}/ext/robin_map/include)
+  target_compile_definitions(_native_abi3 PRIVATE Py_LIMITED_API=0x030C0000)
+  target_compile_options(_native_abi3 PRIVATE -fno-strict-aliasing -fvisibility=hidden)
+  set_target_properties(_native_abi3 PROPERTIES PREFIX "" OUTPUT_NAME _native.abi3)
+  add_dependencies(_native _native_abi3)
+  list(APPEND extensions _native_abi3)
+endif()
+
+foreach(extension ${extensions})
+  target_link_libraries(${extension} PRIVATE sheaf_guest sheaf_client sheaf_writer)
+  # Debian puts its own NumPy's headers among Python's, so those of the NumPy that is in use must come first.
+  target_include_directories(${extension} SYSTEM BEFORE PRIVATE ${Python_NumPy_INCLUDE_DIRS})
+  # Without NDEBUG, nanobind checks for the GIL at every change of a reference count.
+  target_compile_definitions(${extension} PRIVATE NDEBUG SHEAF_VERSION="${PROJECT_VERSION}")
+  # The module brings its own C++ runtime and shows only its entry point, so it loads beside any other extension.
+  target_link_options(${extension} PRIVATE -static-libstdc++ -Wl,--exclude-libs,ALL)
+endforeach()
 
 if(SKBUILD)
-  install(TARGETS _native LIBRARY DESTINATION sheaf COMPONENT python)
+  install(TARGETS ${extensions} LIBRARY DESTINATION sheaf COMPONENT python)
   include(${PROJECT_SOURCE_DIR}/cmake/notices.cmake)
   sheaf_install_notices(DESTINATION sheaf/third-party COMPONENT python PACKAGES ${SHEAF_CLIENT_LIBRARIES})
   file(GLOB nanobind_licence ${nanobind_ROOT}/../../nanobind-*.dist-info/licenses/LICENSE)

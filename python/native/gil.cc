@@ -24,12 +24,12 @@ template <class Take>
 WithGil::WithGil() {
   if (Py_IsInitialized() == 0 && PyGILState_GetThisThreadState() == nullptr) SleepForEver();
   TakeGil([this] { state_ = PyGILState_Ensure(); });
+  is_finisher_ = Py_IsInitialized() == 0;
 }
 
 WithGil::~WithGil() {
   // Python code that ran meanwhile may have been ended in the same way.
-  if (Py_IsInitialized() == 0 && (PyGILState_GetThisThreadState() == nullptr || PyGILState_Check() == 0))
-    SleepForEver();
+  if (Py_IsInitialized() == 0 && !is_finisher_) SleepForEver();
   PyGILState_Release(state_);
 }
 

@@ -17,6 +17,7 @@ class WithGil {
 
  private:
   PyGILState_STATE state_{};
+  bool is_finisher_ = false;  // the thread that finishes the interpreter, which alone may then have the GIL
 };
 
 class ReleasedGil {

@@ -71,7 +71,7 @@ class IdArray {
     static PyObject* const kToNumpy = PyUnicode_InternFromString("numpy");
     nb::object array = PyList_CheckExact(ids.ptr())
                            ? ArrayOfList(nb::borrow<nb::list>(ids))
-                           : nb::steal(PyObject_CallMethodNoArgs(ids.ptr(), kToNumpy));
+                           : nb::steal(PyObject_CallMethodObjArgs(ids.ptr(), kToNumpy, nullptr));
     PyErr_Clear();
     return array;
   }
@@ -246,8 +246,9 @@ void QueryParser::ParseJagged(nb::handle request, ParsedQuery& parsed) {
 }
 
 void QueryParser::SetNames(std::span<const nb::object> names, ParsedQuery& parsed) {
-  if (std::ranges::equal(names, std::span(PySequence_Fast_ITEMS(names_.ptr()), names_.size()), {},
-                         &nb::object::ptr)) {
+  bool is_same = names.size() == names_.size();
+  for (size_t i = 0; is_same && i < names.size(); ++i) is_same = names[i].is(names_[i]);
+  if (is_same) {
     parsed.names = names_;
     parsed.query.tables = tables_;
     return;

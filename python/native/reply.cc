@@ -36,12 +36,12 @@ PyObject* Subscript(PyObject* self, PyObject* table) {
   const nb::object thread = nb::steal(PyObject_GetAttr(self, kThread));
   if (!thread.is_valid()) return nullptr;
   if (PyLong_AsUnsignedLong(thread.ptr()) != PyThread_get_thread_ident() &&
-      !nb::steal(PyObject_CallMethodNoArgs(self, kAdopt)).is_valid())
+      !nb::steal(PyObject_CallMethodObjArgs(self, kAdopt, nullptr)).is_valid())
     return nullptr;
   const nb::object by_name = nb::steal(PyObject_GetAttr(self, kByName));
   if (!by_name.is_valid()) return nullptr;
   if (PyObject* rows = PyDict_GetItemWithError(by_name.ptr(), table)) return Py_NewRef(rows);
-  return PyErr_Occurred() != nullptr ? nullptr : PyObject_CallMethodOneArg(self, kFind, table);
+  return PyErr_Occurred() != nullptr ? nullptr : PyObject_CallMethodObjArgs(self, kFind, table, nullptr);
 }
 
 // A base class with only that operator. Written in Python, it adds about 4% to a lookup of 40 tables.

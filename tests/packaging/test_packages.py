@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.interfaces.support import ROOT, Cluster, run, running_cluster
+from tests.interfaces.test_hosts import DAEMON_THREADS
 
 BARE = {"PATH": "/usr/bin:/bin"}
 DEBIAN_PYTHON = "/usr/bin/python3"
@@ -99,3 +100,23 @@ def test_pip_installs_a_working_package(cluster: Cluster, tmp_path: Path, source
     for numpy_from in ("", os.pathsep + tools["PYTHONPATH"]):  # Debian's NumPy 1, then NumPy 2
         environment = BARE | {"PYTHONPATH": f"{tmp_path}{numpy_from}"}
         run(DEBIAN_PYTHON, "-c", MAIN_JOB, cluster.folder, tmp_path, env=environment, cwd=tmp_path)
+
+
+def test_the_wheel_works_on_a_later_python(cluster: Cluster, tmp_path: Path) -> None:
+    prefix = run(ROOT / "scripts/python-env.sh", ROOT / "python/later-python.yml", timeout=BUILD_TIMEOUT_S)
+    python = Path(prefix.strip(), "bin/python")
+    run(
+        python,
+        "-m",
+        "pip",
+        "install",
+        "--no-index",
+        "--no-deps",
+        "--target",
+        tmp_path,
+        *ROOT.glob("dist/*.whl"),
+        env=BARE,
+    )
+    environment = BARE | {"PYTHONPATH": str(tmp_path)}
+    run(python, "-c", MAIN_JOB, cluster.folder, tmp_path, env=environment, cwd=tmp_path)
+    run(python, "-c", DAEMON_THREADS, cluster.folder, "t", env=environment, cwd=tmp_path)
