@@ -30,7 +30,7 @@ enum class LookupPath : uint8_t {
 enum class LogLevel : uint8_t { kInfo = 0, kWarning = 1 };
 
 // The tags change with the layout of this header's types, so that a program built for another fails to link.
-struct [[gnu::abi_tag("v4")]] ClientOptions {
+struct [[gnu::abi_tag("v5")]] ClientOptions {
   // A client configuration file, or the folder of a local cluster.
   std::string cluster;
   // The same as path = kDirect. False leaves the path as it is.
@@ -72,12 +72,13 @@ struct Output {
   const Pooling* pooling = nullptr;
 };
 
-struct [[gnu::abi_tag("v4")]] Outcome {
+struct [[gnu::abi_tag("v5")]] Outcome {
   uint64_t version = 0;
   bool complete = true;
   std::vector<TableShape> shapes;  // one for each feature
   LookupStats stats;
-  bool in_doubt = false;  // see Answer::in_doubt()
+  bool in_doubt = false;               // see Answer::in_doubt()
+  std::optional<LookupTiming> timing;  // if the request asked for it
 };
 
 struct VersionInfo {

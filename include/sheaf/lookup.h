@@ -34,12 +34,24 @@ struct Request {
   // Optional. Once a stop is requested, from any thread, the lookup soon ends, with kCancelled if it has no
   // answer yet.
   std::stop_token cancel;
+  // Asks for Answer::timing().
+  bool timing = false;
 };
 
 // What the lookup cost.
 struct LookupStats {
   uint32_t cached_ids = 0;  // IDs answered by a hot cache
   uint32_t shards = 0;      // shards that the other IDs were read from
+};
+
+// Where a lookup's time went. Lookups that share a call share its hedges and its peer.
+struct LookupTiming {
+  std::chrono::microseconds total{};          // from the call until it had its rows
+  std::chrono::microseconds queued{};         // of that, in this process before its calls left
+  std::chrono::microseconds server_queued{};  // and in the queues of the servers behind the last reply
+  uint32_t hedges = 0;  // further peers that its calls went to, because one was late, refused or was lost
+  // The router or node that it waited for longest, even if another answered in the end. Empty if none.
+  std::string slowest_peer;
 };
 
 // Where one feature's rows go: row i starts at rows[i * stride]. The bytes between rows are left alone, so
@@ -51,12 +63,15 @@ struct Destination {
   size_t stride = 0;  // in bytes; 0 means no padding
 };
 
-enum class PoolMode : uint8_t { kSum = 0, kMean = 1 };
+enum class PoolMode : uint8_t { kSum = 0, kMean = 1, kNone = 2 };
 
 struct PooledFeature {
   uint32_t bags = 1;
   PoolMode mode = PoolMode::kSum;
 };
+
+// A feature that has no bags, and keeps its rows.
+inline constexpr PooledFeature kUnpooled{.bags = 0, .mode = PoolMode::kNone};
 
 // Divides each feature's IDs into bags, and says where the bags' vectors go.
 //
@@ -66,11 +81,13 @@ struct PooledFeature {
 struct Pooling {
   std::span<const PooledFeature> features;  // one for each feature
   std::span<const uint32_t> lengths;        // one for each bag, by feature: how many IDs it holds
-  std::span<const float> weights;           // one for each ID, or none
+  std::span<const float> weights;           // one for each ID, or none; an unpooled ID's is ignored
   std::span<float> vectors;                 // gets `dim` floats for each bag, without padding
   // Gets one for each bag: kUnavailable if any of its IDs is, and kMissing if none was found. The vector is
   // then zeros.
   std::span<RowStatus> bag_statuses;
+  // Gets the rows of the unpooled features alone, as from Answer::CopyTo().
+  std::span<std::byte> rows = {};
 };
 
 // A finished lookup whose rows are still in the library's buffers. It is valid only during the callback that
@@ -104,6 +121,8 @@ class Answer {
   // True unless a server under lease confirmed the version. The rows are still exactly that version's, but a
   // publish, a drop or a discard that returned before the lookup began may have replaced or removed it.
   virtual bool in_doubt() const { return false; }
+  // Null unless the request asked for it.
+  virtual const LookupTiming* timing() const { return nullptr; }
 
  protected:
   ~Answer() = default;

@@ -116,11 +116,11 @@ typedef struct sheaf_destination {
   sheaf_element_type type;
 } sheaf_destination;
 
-enum { SHEAF_POOL_SUM = 0, SHEAF_POOL_MEAN = 1 };
+enum { SHEAF_POOL_SUM = 0, SHEAF_POOL_MEAN = 1, SHEAF_POOL_NONE = 2 };
 
 typedef struct sheaf_pooled_feature {
   uint32_t bags;
-  uint8_t mode; /* SHEAF_POOL_SUM or SHEAF_POOL_MEAN */
+  uint8_t mode; /* with SHEAF_POOL_NONE it has no bags, and its rows go to sheaf_output.rows */
 } sheaf_pooled_feature;
 
 /* Divides each feature's IDs into bags, and says where their vectors go. See Pooling in sheaf/lookup.h. */
@@ -128,11 +128,23 @@ typedef struct sheaf_pooling {
   const sheaf_pooled_feature* features; /* feature_count of them */
   size_t bag_count;
   const uint32_t* lengths; /* bag_count of them, by feature */
-  const float* weights;    /* id_count of them, or null */
+  const float* weights;    /* id_count of them, or null; an unpooled ID's is ignored */
   float* vectors;          /* gets `dim` floats for each bag, without padding */
   size_t capacity;         /* of `vectors`, in floats */
   uint8_t* bag_statuses;   /* gets bag_count of them */
 } sheaf_pooling;
+
+enum { SHEAF_PEER_NAME_BYTES = 256 };
+
+/* Where a lookup's time went. See LookupTiming in sheaf/lookup.h. */
+typedef struct sheaf_timing {
+  uint64_t total_us;
+  uint64_t queued_us;
+  uint64_t server_queued_us;
+  uint32_t hedges;
+  uint32_t cached_ids;                      /* answered by a hot cache */
+  char slowest_peer[SHEAF_PEER_NAME_BYTES]; /* ends in a zero byte */
+} sheaf_timing;
 
 /* The caller's memory for an answer. It is written only if the lookup succeeds, and never after it has
  * finished. If it is too small, the lookup fails with SHEAF_INVALID_ARGUMENT. */
@@ -142,7 +154,8 @@ typedef struct sheaf_output {
   uint8_t* statuses;    /* id_count of them */
   sheaf_shape* shapes;  /* feature_count of them, or null. A new version can change a table's shape. */
   const sheaf_destination* destinations; /* feature_count of them, in place of `rows`; or null */
-  const sheaf_pooling* pooling;          /* in place of `rows` and `destinations`; or null */
+  const sheaf_pooling* pooling; /* or null. `rows` is then for unpooled features, and `destinations` unused */
+  sheaf_timing* timing;         /* or null, which costs nothing */
 } sheaf_output;
 
 typedef struct sheaf_outcome {

@@ -24,7 +24,7 @@ struct InMemoryTable {
 // but a callback of one version may still be running when that of the next begins.
 class InMemoryClient : public Client {
  public:
-  [[gnu::abi_tag("v4")]] static std::unique_ptr<InMemoryClient> Make();  // the tag of ClientOptions
+  [[gnu::abi_tag("v5")]] static std::unique_ptr<InMemoryClient> Make();  // the tag of ClientOptions
 
   // Copies the tables into a new version, and returns its number. Tables that are not named carry over.
   virtual Result<uint64_t> Publish(const std::vector<InMemoryTable>& tables) = 0;

@@ -100,6 +100,10 @@ bool Batch::CachedRowsAreSound(size_t member) const {
 
 void Batch::SetDelays(size_t member, const RouterDelays& delays) { members_[member]->delays = delays; }
 
+void Batch::SetTiming(size_t member, LookupTiming timing) {
+  members_[member]->timed = std::make_unique<const LookupTiming>(std::move(timing));
+}
+
 void Batch::MarkInDoubt(size_t member) { members_[member]->is_in_doubt = true; }
 
 std::span<const Batch::Piece> Batch::PiecesOf(size_t member) const {

@@ -75,6 +75,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   AnswerPtr EmptyAnswerOf(size_t member);
   bool HasCachedRows(size_t member) const;
   void SetDelays(size_t member, const RouterDelays& delays);
+  void SetTiming(size_t member, LookupTiming timing);
   void MarkInDoubt(size_t member);
 
   const VersionRoutes& version() const { return *version_; }

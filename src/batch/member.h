@@ -18,6 +18,7 @@ class Batch::Member final : public BatchAnswer {
   uint64_t version() const override { return batch_.version().number(); }
   bool complete() const override { return whole; }
   bool in_doubt() const override { return is_in_doubt; }
+  const LookupTiming* timing() const override { return timed.get(); }
   std::span<const TableShape> shapes() const override {
     return schema ? schema->shapes : std::span<const TableShape>();
   }
@@ -48,6 +49,7 @@ class Batch::Member final : public BatchAnswer {
   bool gets_no_rows = false;  // not even the cache's
   bool whole = true;
   bool is_in_doubt = false;
+  std::unique_ptr<const LookupTiming> timed;
 
  private:
   Result<LookupStats> Assemble(std::byte* rows, std::span<const Destination> features,

@@ -1,6 +1,7 @@
 #include "calls/call_explainer.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/text.h"
 #include "calls/delay_text.h"
@@ -97,6 +98,21 @@ std::string CallExplainer::AccountOf(const HedgedCaller::Call& call, Time now,
   for (const Group& group : groups)
     account += Cat(account.empty() ? "" : "; ", group.names, ": ", group.text);
   return account;
+}
+
+uint32_t CallExplainer::HedgesOf(const HedgedCaller::Call& call) {
+  return std::max(std::popcount(call.asked_), 1) - 1;
+}
+
+std::string CallExplainer::SlowestOf(const HedgedCaller::Call& call, Time now,
+                                     std::optional<PeerId> answerer) const {
+  const auto silence = [&](PeerId id) { return HedgedCaller::SilenceOf(caller_.peers_[id], now); };
+  std::optional<PeerId> slowest = answerer;
+  for (uint64_t asked = call.asked_; asked != 0; asked &= asked - 1) {
+    const PeerId id = call.candidates[std::countr_zero(asked)];
+    if (id != answerer && (slowest == answerer || (slowest && silence(id) > silence(*slowest)))) slowest = id;
+  }
+  return slowest ? NameOf(*slowest) : "";
 }
 
 std::string CallExplainer::WhyHeldBack(Time now) const {

@@ -23,6 +23,11 @@ class CallExplainer {
   // Names the peers that have not answered the call, which may have ended, and says what is known of each.
   std::string AccountOf(const HedgedCaller::Call& call, Time now,
                         std::optional<PeerId> answerer = std::nullopt) const;
+  // How many peers it has gone to after the first.
+  static uint32_t HedgesOf(const HedgedCaller::Call& call);
+  // Of the others that it has gone to, names the one that has been silent for longest; or else the answerer.
+  std::string SlowestOf(const HedgedCaller::Call& call, Time now,
+                        std::optional<PeerId> answerer = std::nullopt) const;
   // A clause about the last reply that came too late or was a refusal, if there was one.
   std::string WhyHeldBack(Time now) const;
 

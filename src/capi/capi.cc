@@ -96,6 +96,16 @@ void WriteOutcome(const Answer& answer, void* theirs, size_t size) {
   std::memcpy(theirs, &ours, std::min(size, sizeof ours));
 }
 
+sheaf_timing TimingOf(const LookupTiming& timing, LookupStats stats) {
+  sheaf_timing theirs{.total_us = static_cast<uint64_t>(timing.total.count()),
+                      .queued_us = static_cast<uint64_t>(timing.queued.count()),
+                      .server_queued_us = static_cast<uint64_t>(timing.server_queued.count()),
+                      .hedges = timing.hedges,
+                      .cached_ids = stats.cached_ids};
+  timing.slowest_peer.copy(theirs.slowest_peer, sizeof theirs.slowest_peer - 1);
+  return theirs;
+}
+
 // One lookup, with the copies that must live as long as it does.
 class Call {
  public:
@@ -117,6 +127,7 @@ class Call {
     }
     request_.min_version = request.min_version;
     request_.allow_partial = request.allow_partial;
+    request_.timing = output_.timing != nullptr;
     if (request.canceller != nullptr) request_.cancel = request.canceller->source.get_token();
     if (output_.pooling != nullptr) return TakePooling(*output_.pooling);
     if (output_.destinations == nullptr) return {};
@@ -140,20 +151,23 @@ class Call {
     const Result<LookupStats> copied = Copy(answer, statuses);
     if (!copied.ok()) return Report(copied.status(), error);
     if (output_.shapes != nullptr) std::ranges::transform(answer.shapes(), output_.shapes, ToC);
+    if (output_.timing != nullptr) *output_.timing = TimingOf(*answer.timing(), *copied);
     WriteOutcome(answer, outcome, outcome_size);
     return SHEAF_OK;
   }
 
  private:
   Status TakePooling(const sheaf_pooling& pooling) {
-    static_assert(Same(SHEAF_POOL_SUM, PoolMode::kSum) && Same(SHEAF_POOL_MEAN, PoolMode::kMean));
+    static_assert(Same(SHEAF_POOL_SUM, PoolMode::kSum) && Same(SHEAF_POOL_MEAN, PoolMode::kMean) &&
+                  Same(SHEAF_POOL_NONE, PoolMode::kNone));
     for (const sheaf_pooled_feature& feature : std::span(pooling.features, tables_.size()))
       pooled_features_.push_back({feature.bags, PoolMode{feature.mode}});
     pooling_ = {.features = pooled_features_,
                 .lengths = {pooling.lengths, pooling.bag_count},
                 .weights = {pooling.weights, pooling.weights != nullptr ? request_.ids.size() : 0},
                 .vectors = {pooling.vectors, pooling.capacity},
-                .bag_statuses = {reinterpret_cast<RowStatus*>(pooling.bag_statuses), pooling.bag_count}};
+                .bag_statuses = {reinterpret_cast<RowStatus*>(pooling.bag_statuses), pooling.bag_count},
+                .rows = {static_cast<std::byte*>(output_.rows), output_.rows_capacity}};
     return {};
   }
 

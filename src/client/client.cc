@@ -292,6 +292,7 @@ Result<Outcome> CopyOut(const Answer& answer, const Output& output) {
                     .complete = answer.complete(),
                     .shapes = {answer.shapes().begin(), answer.shapes().end()},
                     .in_doubt = answer.in_doubt()};
+    if (const LookupTiming* timing = answer.timing()) outcome.timing = *timing;
     if (output.pooling != nullptr) {
       SHEAF_ASSIGN(outcome.stats, answer.PoolTo(*output.pooling, output.statuses));
       return outcome;

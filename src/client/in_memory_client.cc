@@ -55,6 +55,7 @@ class MemoryAnswer final : public Answer {
   uint64_t version() const override { return version_; }
   bool complete() const override { return complete_; }
   bool in_doubt() const override { return in_doubt_; }
+  const LookupTiming* timing() const override { return request_.timing ? &instant_ : nullptr; }
   std::span<const TableShape> shapes() const override { return shapes_; }
   size_t row_bytes() const override { return row_bytes_; }
 
@@ -113,6 +114,7 @@ class MemoryAnswer final : public Answer {
   size_t row_bytes_ = 0;
   bool complete_ = true;
   Status ok_;
+  LookupTiming instant_;
 };
 
 class MemoryClient final : public InMemoryClient {

@@ -488,6 +488,22 @@ TEST_F(ThreeRoutersTest, AnotherRouterIsAskedForWhatOneLacks) {
   EXPECT_TRUE(asked.answer->complete());
 }
 
+TEST_F(ThreeRoutersTest, TheTimingNamesThePeerThatWasHedgedAgainstAndOnlyIfAskedFor) {
+  const Asked& timed = Ask("wide", kIds, {.deadline = 3s, .timing = true});
+  const Asked& plain = Ask("wide", kIds, {.deadline = 3s});
+  const Time called = std::exchange(now_, now_ + 3ms);
+  Go();
+  while (sent_.size() < 2) Wait(1ms);
+  Answer(Sent(sent_[1]));
+  ASSERT_EQ(timed.code(), Code::kOk);
+  const LookupTiming& timing = *timed.answer->timing();
+  EXPECT_EQ(timing.total, now_ - called);
+  EXPECT_EQ(timing.queued, 3ms);
+  EXPECT_EQ(timing.hedges, 1);
+  EXPECT_EQ(timing.slowest_peer, Cat("peer ", sent_[0].peer));
+  EXPECT_EQ(plain.answer->timing(), nullptr);
+}
+
 TEST_F(ThreeRoutersTest, APartDoesNotEndTheWaitForAHedge) {
   const Asked& asked = AskForAnyPart();
   Wait(100ms);

@@ -105,6 +105,31 @@ RouterDelays DelaysOf(const PendingBatch& batch, const PendingBatch::Entry& entr
   return delays;
 }
 
+LookupTiming TimingOf(const PendingBatch& batch, const PendingBatch::Entry& entry, Time now) {
+  const PendingBatch::Timings& timings = batch.timings;
+  const auto& [waited_us, router] = timings.last_delays;
+  LookupTiming timing{
+      .total = Microseconds(now - entry.lookup.arrived) * 1us,
+      .queued = Microseconds(batch.started() - entry.lookup.arrived) * 1us,
+      .server_queued = (int64_t{std::max(waited_us, router.queued_us)} + router.node_waited_us) * 1us};
+  const CallExplainer explainer(batch.context().caller);
+  std::vector<bool> is_needed(batch.calls().size());
+  batch.rows().AnyCallOf(entry.member, [&](uint32_t number) {
+    is_needed[number] = true;
+    return false;
+  });
+  batch.AnyCall([&](const Call& call) {
+    if (!call.number || is_needed[*call.number]) timing.hedges += CallExplainer::HedgesOf(call);
+    return false;
+  });
+  if (const Call* lacking = LackedBy(batch, entry.member)) {
+    timing.slowest_peer = explainer.SlowestOf(*lacking, now);
+  } else if (timings.last_call != nullptr) {
+    timing.slowest_peer = explainer.SlowestOf(*timings.last_call, now, timings.last_peer);
+  }
+  return timing;
+}
+
 std::optional<std::string> SlowLookups::Report(const PendingBatch& batch, const Answered& answered,
                                                Time now) {
   const PendingLookup& lookup = answered.lookup;

@@ -17,6 +17,8 @@ AnswerPtr FailureOf(const PendingBatch& batch, const PendingLookup& lookup, cons
 // For a router's reply.
 RouterDelays DelaysOf(const PendingBatch& batch, const PendingBatch::Entry& entry, const Answer& answer,
                       Time now);
+// For a request that asks for it.
+LookupTiming TimingOf(const PendingBatch& batch, const PendingBatch::Entry& entry, Time now);
 
 // Gives a line about a slow lookup, at most once a second.
 class SlowLookups {

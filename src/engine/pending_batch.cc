@@ -197,6 +197,8 @@ void PendingBatch::AnswerAll(Time now, std::vector<Answered>& answered) {
 void PendingBatch::Give(Entry& entry, AnswerPtr answer, Time now, std::vector<Answered>& answered) {
   if (entry.lookup.relayed && answer->status().ok())
     batch_->SetDelays(entry.member, DelaysOf(*this, entry, *answer, now));
+  if (entry.lookup.request.timing && answer->status().ok())
+    batch_->SetTiming(entry.member, TimingOf(*this, entry, now));
   if (word_ != Word::kGiven && answer->status().ok()) batch_->MarkInDoubt(entry.member);
   if (word_ == Word::kDoubted && entry.lookup.doubted_at != nullptr) *entry.lookup.doubted_at = now;
   answered.emplace_back(std::move(entry.lookup), std::move(answer), static_cast<uint32_t>(entry.member));
