@@ -60,6 +60,21 @@ More chance takes more digits, or numbers that run ahead of the clock, and then 
 
 Inodes and file times were not tried as a sign of a restore: a snapshot of a block device keeps both.
 
+## Two histories, and no etcd to choose between them
+
+After a restore that nobody stamped, a node that was left out has the history that was given up. etcd's catalog keeps it out. But if it first returned while etcd was lost,
+the leader went by ballots, and the history with more elections won. Versions that were confirmed after the restore then passed for another history.
+
+| Option | Verdict |
+|---|---|
+| Call it an assumption | No: the numbers tell the two apart. |
+| Draw the epoch from the clock at every cold start | Not built. Retired machines that start by mistake, and publish nothing, would outrank every later version. |
+| Order all catalogs by the highest number published | Not built. A save that never came into force could outrank one that did. |
+| Of catalogs that were in force, prefer the higher number | Not built. A version that the restore was meant to undo would stop the cluster, where ballots had kept it out. |
+| Prefer the higher sequence, unless it has the lower number | Chosen. A cold start already moves the sequence to the clock. Both only rise within one history, so the rule never applies without a fork. |
+
+etcd's catalog, and an administrator's choice, still come first. `LeftOutSpare` tries every order of return.
+
 ## Costs
 
 Numbers have 13 digits after a full restart, and one witness that stays dead through it stops publishing until its loss is accepted.

@@ -37,6 +37,18 @@ Ballot HighestBallot(const Heartbeat& heartbeat) {
       {heartbeat.witness.taken.promised, heartbeat.known.ballot(), Ballot{heartbeat.known.noted.epoch, 0}});
 }
 
+// Of two histories that a restore has parted, ballots only say which had more elections. A cold start moves
+// the sequence to the clock, so that says which went on later. It counts only if it forfeits no later
+// version. Within one history, no catalog that was in force outlasts a newer one.
+bool Outlasts(const CatalogStamp& in_force, const CatalogStamp& other) {
+  if (in_force.cluster.empty() || in_force.cluster != other.cluster || in_force.unwitnessed) return false;
+  return in_force.published >= other.published && in_force.revision.sequence > other.revision.sequence;
+}
+
+bool WasChosenOver(const Catalog& one, const Catalog& other) {
+  return one.lineage.HasBranchBeyond(other.lineage) && !other.lineage.HasBranchBeyond(one.lineage);
+}
+
 std::vector<std::string> SeatedNodes(const Catalog& catalog) {
   std::vector<std::string> names;
   for (const auto& seats : catalog.replicas) names.insert(names.end(), seats.begin(), seats.end());
@@ -105,14 +117,21 @@ bool Proof::IsAhead(const CatalogStamp& stamp) const {
                                                             : Outranks(stamp);
 }
 
+bool Proof::IsAheadInForce(const CatalogStamp& known) const {
+  if (IsAhead(known)) return true;
+  const bool has_only_a_nodes_word = newest_ != in_etcd_ && !pending_;
+  return has_only_a_nodes_word && !rivals_.contains(known.ballot()) && Outlasts(known, newest_->stamp);
+}
+
 // A history that lacks etcd's catalog displaces it only if an administrator has chosen that one alone. After
 // a restore, the ballots of the abandoned history say nothing.
 bool Proof::IsRival(const Catalog& offered) const {
-  if (!in_etcd_ || in_etcd_->stamp.unwitnessed || offered.stamp.cluster != in_etcd_->stamp.cluster)
-    return false;
-  const Lineage& own = in_etcd_->lineage;
-  return !offered.Follows(in_etcd_->stamp) &&
-         (!offered.lineage.HasBranchBeyond(own) || own.HasBranchBeyond(offered.lineage));
+  const auto stands = [&](const CatalogHandle& own) {
+    return own && !own->stamp.unwitnessed && offered.stamp.cluster == own->stamp.cluster &&
+           !offered.Follows(own->stamp) && !WasChosenOver(offered, *own);
+  };
+  return stands(in_etcd_) || (stands(term_.in_force) && Outlasts(term_.in_force->stamp, offered.stamp)) ||
+         (!IsAhead(offered.stamp) && newest_->lineage.HasBranchBeyond(offered.lineage));
 }
 
 // Most of the disks that are said to have witnessed its restore report from other addresses, and know nothing
@@ -144,17 +163,18 @@ bool Proof::HasNews(const CatalogStamp& known) const {
 bool Proof::AwaitsCatalog() const {
   return std::ranges::any_of(term_.fleet.nodes(), [&](const auto& node) {
     const Heartbeat* report = term_.fleet.LiveReport(node.first);
-    return report != nullptr && (IsAhead(report->known) || IsAhead(report->witness.synced.stored));
+    return report != nullptr && (IsAheadInForce(report->known) || IsAhead(report->witness.synced.stored));
   });
 }
 
 void Proof::Offer(Catalog catalog, bool in_force) {
   const auto offered = std::make_shared<const Catalog>(std::move(catalog));
   const CatalogStamp& stamp = offered->stamp;
-  if (IsAhead(stamp) && (IsRival(*offered) || IsOfCopy(*offered))) {
+  const bool is_ahead = in_force ? IsAheadInForce(stamp) : IsAhead(stamp);
+  if (is_ahead && (IsRival(*offered) || IsOfCopy(*offered))) {
     rivals_.insert(stamp.ballot());
     if (stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
-  } else if (IsAhead(stamp)) {
+  } else if (is_ahead) {
     term_.Log("a shard node has a newer catalog, at version ", stamp.published);
     // Promises to this ballot still hold, unless it has been used for a save.
     if (term_.saved || pending_ || stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
@@ -193,7 +213,8 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
                  ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
                  ClusterId{newest_->cluster_name, own}.ToString());
   }
-  if (IsAhead(theirs) || !IsOtherHistory(*newest_, heartbeat.known, name)) return {};
+  if (IsAhead(theirs) || IsAheadInForce(heartbeat.known) || !IsOtherHistory(*newest_, heartbeat.known, name))
+    return {};
   return Error(kOtherHistory, name, " is at version ", heartbeat.known.published, " of another history, ",
                HistoryId(heartbeat.known.ballot()));
 }
@@ -238,7 +259,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
 
 bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   const WitnessReport& witness = report.witness;
-  reply.send_catalog = IsAhead(report.known) || HasNews(report.known);
+  reply.send_catalog = IsAheadInForce(report.known) || HasNews(report.known);
   reply.send_witnessed = IsAhead(witness.synced.stored);
   // etcd's word is not enough, since it may have been restored.
   reply.vouches = term_.saved && !IsAhead(report.known);
@@ -279,7 +300,7 @@ bool Proof::HaveAllWitnessesReported() const {
     const auto outsider = outsiders_.nodes().find(witness.name);
     if (outsider == outsiders_.nodes().end()) return true;
     const CatalogStamp& stamp = outsider->second.stamp;
-    return stamp.cluster == newest_->stamp.cluster && IsAhead(stamp);
+    return stamp.cluster == newest_->stamp.cluster && IsAheadInForce(stamp);
   };
   return NameWitnesses(*newest_, may_know_better).empty();
 }

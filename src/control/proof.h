@@ -94,6 +94,7 @@ class Proof {
   void PutInForce(CatalogHandle catalog, Bytes encoded);
   void PutNoteInForce(Catalog noted);
   bool IsAhead(const CatalogStamp& stamp) const;
+  bool IsAheadInForce(const CatalogStamp& known) const;
   bool IsRival(const Catalog& offered) const;
   bool IsOfCopy(const Catalog& offered) const;
   bool IsEtcdBehind() const;

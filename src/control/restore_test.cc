@@ -354,25 +354,54 @@ TEST_F(UnstampedRestore, ALaterOneOutranksAnEarlierOneThatNobodyReports) {
   }
 }
 
-TEST_F(UnstampedRestore, KnownGapASpareThatFirstReturnsWithEtcdLostOutranksItUntilItIsStopped) {
-  AddNode("spare");
-  const Disks disks = Snapshot();
-  for (int election = 0; election < 10; ++election) {
-    Elect();
-    Run(3s);
+// The spare was left out of the restore, and has seen more elections than the restored nodes.
+class LeftOutSpare : public Restore, public ::testing::WithParamInterface<Names> {
+ protected:
+  LeftOutSpare() {
+    AddNode("spare");
+    disks_ = Snapshot();
+    for (int election = 0; election < 10; ++election) {
+      Elect();
+      Run(3s);
+    }
   }
-  const auto start_anew = [&](const Names& names) {
+
+  void RestoreTheOthers() {
+    for (const auto& [name, disk] : disks_) nodes[name] = disk;
     StopAllAndEraseEtcd();
-    StartInTurn(names);
-  };
-  for (const auto& [name, disk] : disks) nodes[name] = disk;
-  start_anew({"s0r0", "s0r1", "s0r2"});
+    StartInTurn({"s0r0", "s0r1", "s0r2"});
+  }
+
+  void ExpectRefusedWithEtcdLost() {
+    StopAllAndEraseEtcd();
+    StartInTurn(GetParam());
+    EXPECT_EQ(nodes["spare"].last_reply.refusal.code(), kOtherHistory);
+  }
+
+ private:
+  Disks disks_;
+};
+
+TEST_P(LeftOutSpare, DoesNotOutrankAVersionThatWasConfirmedSince) {
+  ASSERT_THAT(Publish(Replace("forfeited")), IsVersion(2));
+  Run(2s);
+  RestoreTheOthers();
   const uint64_t confirmed = *Publish(Replace("confirmed"));
-  start_anew({"spare", "s0r0", "s0r1", "s0r2"});
-  EXPECT_THAT(GetStatus().recovery.awaited, ElementsAre("s0r0", "s0r1", "s0r2"));
-  start_anew({"s0r0", "s0r1", "s0r2"});
+  ExpectRefusedWithEtcdLost();
   ExpectRestored({1, confirmed});
 }
+
+TEST_P(LeftOutSpare, DoesNotHoldUpAClusterThatHasPublishedAsMuch) {
+  RestoreTheOthers();
+  ExpectRefusedWithEtcdLost();
+  ExpectRestored();
+}
+
+INSTANTIATE_TEST_SUITE_P(InAnyOrder, LeftOutSpare,
+                         ::testing::Values(Names{"spare", "s0r0", "s0r1", "s0r2"},
+                                           Names{"s0r0", "spare", "s0r1", "s0r2"},
+                                           Names{"s0r0", "s0r1", "spare", "s0r2"},
+                                           Names{"s0r0", "s0r1", "s0r2", "spare"}));
 
 // An assumption (docs/start/guarantees.md): it looks as if the others had only missed a publish.
 TEST_F(UnstampedRestore, ANodeThatWasLeftOutBringsItsLaterCatalog) {
