@@ -2,6 +2,7 @@
 JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(JOBS)
 FUZZ_SECONDS ?= 5
+BASE ?= HEAD
 
 # Runs the rest of the line in the environment of environment.yml.
 IN_ENV = scripts/in-env.sh
@@ -15,7 +16,7 @@ WITH_PYTHON = -U '*Python*' -U 'nanobind*' -U 'NB_*' -DSHEAF_PYTHON=ON \
 build = cmake --preset $(1) --log-level=WARNING $(3) && cmake --build --preset $(1) -j$(JOBS) --target $(2)
 ctest = $(IN_ENV) scripts/ctest.sh build/$(1) -j$(TEST_JOBS)
 
-.PHONY: build check check-hosts check-planted check-upgrade demo env python package lint format fuzz time-interfaces clean
+.PHONY: build check check-hosts check-planted check-upgrade demo env python package lint format fuzz perf time-interfaces clean
 .PHONY: tools libraries build-asan build-tsan test test-cpp test-simulations test-python test-asan test-tsan test-package
 .NOTPARALLEL:
 
@@ -48,6 +49,11 @@ python: env
 test-python: python
 	@$(INSTALL) test
 	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder
+
+perf: build
+	@$(INSTALL) test
+	commit=$$(git rev-parse --short --verify '$(BASE)^{commit}') && scripts/build-commit.sh $$commit sheaf sheaf-bench && \
+	    bench/perf.py build/$$commit/build/release build/release $(PERF_FLAGS)
 
 time-interfaces: python
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.timing.compare_interfaces

@@ -20,7 +20,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
 from bench.compare_plots import draw_curves, draw_timelines
-from bench.compare_results import PEERS, Report, Results, Run, is_void, passed_rate
+from bench.compare_results import PEERS, Results, Run, is_void, passed_rate
+from bench.runs import Report, rankers_for, run_bench
 
 SYSTEMS = {
     "valkey": ["--backend", "valkey"],
@@ -56,7 +57,6 @@ CASES = {
 }
 CASE_FLAGS = {"processes": ["--processes"], "lossy": ["--loss-percent", "0.1", "--delay-ms", "0.25"]}
 CURVE_SHARES = (0.1, 0.25, 0.4, 0.55, 0.7, 0.85, 1.0, 1.15)
-RATE_PER_RANKER = 100
 FIRST_GUESS = 8000
 RIGHT_SIZE = 1.25  # A search whose result is further from its guess had the wrong number of rankers.
 VOID_REPEATS = 2
@@ -207,16 +207,10 @@ class Comparison:
             command += ["--shards", str(options.shards)]
         command += CASE_FLAGS.get(trial.case, [])
         if trial.case != "busy":
-            command += ["--rankers", str(max(round(rate / RATE_PER_RANKER), 1))]
+            command += rankers_for(rate)
         command += options.flags.get(f"{trial.case}/{system}", options.flags.get(system, []))
-        print("+", shlex.join(command), file=sys.stderr)
-        # A run that misses the gate exits with 1, and still prints its figures.
-        output = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False).stdout
-        reports: list[Report] = [json.loads(line) for line in output.splitlines()]
-        runs = [Run(trial.case, trial.round, system, kind, shlex.join(command), report) for report in reports]
-        if not reports or any(report["wrong"] for report in reports):
-            sys.exit(f"{system} could not be measured, or gave a wrong answer: {output}")
-        return runs
+        text = shlex.join(command)
+        return [Run(trial.case, trial.round, system, kind, text, report) for report in run_bench(command)]
 
 
 def draw(results: Results, deadline_ms: float, out_dir: Path) -> None:

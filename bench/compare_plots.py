@@ -4,7 +4,8 @@ from pathlib import Path
 
 from matplotlib.figure import Figure
 
-from bench.compare_results import PEERS, Report
+from bench.compare_results import PEERS
+from bench.runs import Report
 
 COLOURS = {"valkey": "#d55e00", "memcached": "#e69f00", "sheaf": "#0072b2"}
 

@@ -5,9 +5,8 @@ import statistics
 from collections.abc import Iterable
 from dataclasses import asdict, dataclass
 from pathlib import Path
-from typing import Any
 
-Report = dict[str, Any]
+from bench.runs import Report
 
 PEERS = ("valkey", "memcached")
 

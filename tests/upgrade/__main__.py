@@ -35,15 +35,10 @@ RUNS = {
 
 
 def build_last_release() -> Path:
-    """From the repository's history."""
-    tree = ROOT / "build" / LAST_RELEASE
-    tree.mkdir(parents=True, exist_ok=True)
-    source = subprocess.check_output(["git", "archive", LAST_RELEASE], cwd=ROOT)
-    subprocess.run(["tar", "--extract"], input=source, cwd=tree, check=True)
-    subprocess.run(["cmake", "--preset", "release", "--log-level=WARNING"], cwd=tree, check=True)
-    build = ["cmake", "--build", "--preset", "release", "--target", "sheaf", "sheaf-checker-reader"]
-    subprocess.run(build, cwd=tree, check=True)
-    return tree
+    subprocess.run(
+        [ROOT / "scripts" / "build-commit.sh", LAST_RELEASE, "sheaf", "sheaf-checker-reader"], check=True
+    )
+    return ROOT / "build" / LAST_RELEASE
 
 
 def perform(name: str, folder: Path, old_tree: Path) -> bool:
