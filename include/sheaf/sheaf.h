@@ -43,7 +43,9 @@ typedef enum sheaf_element_type {
   SHEAF_FLOAT16 = 1,
   SHEAF_BFLOAT16 = 2,
   SHEAF_INT8 = 3,
-  SHEAF_UINT8 = 4
+  SHEAF_UINT8 = 4,
+  SHEAF_INT8_ROWWISE = 5, /* PyTorch's packed rows, each with its scale and bias: see sheaf/table.h */
+  SHEAF_INT4_ROWWISE = 6
 } sheaf_element_type;
 
 /* The values of sheaf_output.statuses. */
@@ -264,6 +266,11 @@ sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_s
  * that version's number, and may be null. */
 sheaf_code sheaf_metadata(sheaf_client* client, const char* key, char* value, size_t capacity,
                           uint64_t* version, sheaf_error* error);
+
+/* Turns `rows_bytes` bytes of rows of any type, without padding, into `dim` floats each. `capacity` counts
+ * floats. Writes nothing if it fails. See Dequantize in sheaf/table.h. */
+sheaf_code sheaf_dequantize(const sheaf_shape* shape, const void* rows, size_t rows_bytes, float* values,
+                            size_t capacity, sheaf_error* error);
 
 /* Blocks until the lookup has finished. Not for use in a callback. */
 static inline sheaf_code sheaf_lookup(sheaf_client* client, const sheaf_request* request,

@@ -43,7 +43,8 @@ static_assert(Same(SHEAF_OK, Code::kOk) && Same(SHEAF_INVALID_ARGUMENT, Code::kI
               Same(SHEAF_IO_ERROR, Code::kIoError) && Same(SHEAF_INTERNAL, Code::kInternal));
 static_assert(Same(SHEAF_FLOAT32, ElementType::kFloat32) && Same(SHEAF_FLOAT16, ElementType::kFloat16) &&
               Same(SHEAF_BFLOAT16, ElementType::kBfloat16) && Same(SHEAF_INT8, ElementType::kInt8) &&
-              Same(SHEAF_UINT8, ElementType::kUint8));
+              Same(SHEAF_UINT8, ElementType::kUint8) && Same(SHEAF_INT8_ROWWISE, ElementType::kInt8Rowwise) &&
+              Same(SHEAF_INT4_ROWWISE, ElementType::kInt4Rowwise));
 static_assert(Same(SHEAF_ROW_FOUND, RowStatus::kFound) && Same(SHEAF_ROW_MISSING, RowStatus::kMissing) &&
               Same(SHEAF_ROW_UNAVAILABLE, RowStatus::kUnavailable));
 
@@ -71,6 +72,13 @@ sheaf_code Report(const Status& status, sheaf_error* error) {
 
 sheaf_shape ToC(TableShape shape) {
   return {shape.dim, static_cast<sheaf_element_type>(shape.type), static_cast<uint32_t>(shape.row_bytes())};
+}
+
+Result<ElementType> FromC(const sheaf_element_type& theirs) {
+  const auto type = Load<uint32_t>(reinterpret_cast<const std::byte*>(&theirs));  // C allows any number
+  if (type > SHEAF_INT4_ROWWISE)
+    return Error(Code::kInvalidArgument, "no element type has the number ", type);
+  return static_cast<ElementType>(type);
 }
 
 // The caller's structure, of any release's size, as this release's.
@@ -133,10 +141,9 @@ class Call {
     if (output_.destinations == nullptr) return {};
     destinations_.reserve(request.feature_count);
     for (const sheaf_destination& to : std::span(output_.destinations, request.feature_count)) {
-      const auto type = Load<uint32_t>(reinterpret_cast<const std::byte*>(&to.type));  // C allows any number
-      if (type > SHEAF_UINT8) return Error(Code::kInvalidArgument, "no element type has the number ", type);
+      SHEAF_ASSIGN(const ElementType type, FromC(to.type));
       destinations_.push_back({.rows = {static_cast<std::byte*>(to.rows), to.capacity},
-                               .shape = {to.dim, static_cast<ElementType>(type)},
+                               .shape = {to.dim, type},
                                .stride = to.stride});
     }
     return {};
@@ -365,6 +372,16 @@ sheaf_code sheaf_metadata(sheaf_client* client, const char* key, char* value, si
   return Report(UnlessOutOfMemory(
                     [&] { return sheaf::CopyMetadata(client->reader(), key, {value, capacity}, version); }),
                 error);
+}
+
+sheaf_code sheaf_dequantize(const sheaf_shape* shape, const void* rows, size_t rows_bytes, float* values,
+                            size_t capacity, sheaf_error* error) {
+  const auto dequantize = [&]() -> sheaf::Status {
+    SHEAF_ASSIGN(const sheaf::ElementType type, sheaf::FromC(shape->type));
+    return sheaf::Dequantize({shape->dim, type}, {static_cast<const std::byte*>(rows), rows_bytes},
+                             {values, capacity});
+  };
+  return Report(UnlessOutOfMemory(dequantize), error);
 }
 
 sheaf_code sheaf_lookup_sized(sheaf_client* client, const sheaf_request* request, size_t request_size,
