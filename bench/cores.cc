@@ -34,6 +34,25 @@ Result<CoreSplit> CoreSplit::Make(const CoreList& all, uint32_t client_cores, ui
   return split;
 }
 
+std::optional<CoreCounts> CoreSplit::BetterFor(const CoreLoad& load, uint32_t router_count) const {
+  constexpr double kRoomForRouters = 1.4;  // They are few, and take over from one that is paused.
+  constexpr double kClearGain = 1.1, kIdle = 0.25;
+  const CoreCounts now{static_cast<uint32_t>(clients.size()),
+                       routers == servers ? 0 : static_cast<uint32_t>(routers.size())};
+  const auto all = static_cast<uint32_t>(now.clients + now.routers + servers.size());
+  const auto fullest = [&](CoreCounts counts) {
+    return std::max({load.clients / counts.clients, load.servers / (all - counts.clients - counts.routers),
+                     counts.routers == 0 ? 0 : kRoomForRouters * load.routers / counts.routers});
+  };
+  CoreCounts best = now;
+  const uint32_t step = now.routers == 0 ? all : router_count;
+  for (CoreCounts counts{.routers = step % all}; counts.routers < all; counts.routers += step) {
+    for (counts.clients = 1; counts.clients + counts.routers < all; ++counts.clients)
+      best = std::ranges::min(best, counts, {}, fullest);
+  }
+  return fullest(now) > std::max(kIdle, kClearGain * fullest(best)) ? std::optional(best) : std::nullopt;
+}
+
 CoreList ShareOfCores(const CoreList& cores, size_t index, size_t count) {
   const size_t first = index * cores.size() / count;
   const size_t end = std::max((index + 1) * cores.size() / count, first + 1);

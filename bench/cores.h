@@ -14,12 +14,26 @@ namespace sheaf::bench {
 
 using CoreList = std::vector<int>;
 
+// How many cores each role kept busy.
+struct CoreLoad {
+  double clients = 0, routers = 0, servers = 0;
+};
+
+struct CoreCounts {
+  uint32_t clients = 0, routers = 0;  // The servers have the rest.
+  bool operator==(const CoreCounts&) const = default;
+};
+
 struct CoreSplit {
   CoreList clients, routers, servers;
   bool is_split = false;  // If not, each list holds every core.
 
   // With no client cores nothing is split. With no router cores the routers share the servers'.
   static Result<CoreSplit> Make(const CoreList& all, uint32_t client_cores, uint32_t router_cores);
+
+  // The split that leaves the fullest role the most room, if that is clearly more than this one leaves.
+  // Routers that have cores of their own get a multiple of `router_count`.
+  std::optional<CoreCounts> BetterFor(const CoreLoad& load, uint32_t router_count) const;
 };
 
 // The `index`th of `count` even shares of the cores. Shares overlap only if there are too few cores.

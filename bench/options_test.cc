@@ -64,6 +64,17 @@ TEST(Layout, NodesAreDealtOverAllCoresAndNoTwoReplicasOfAShardShareOne) {
   }
 }
 
+TEST(Layout, CoresGoToTheRoleThatLacksThem) {
+  CoreList cores(24);
+  std::iota(cores.begin(), cores.end(), 0);
+  const CoreSplit sheaf = *CoreSplit::Make(cores, 11, 2), peer = *CoreSplit::Make(cores, 5, 0);
+  EXPECT_EQ(sheaf.BetterFor({4, 1.4, 6}, 2), CoreCounts(8, 4));
+  EXPECT_EQ(sheaf.BetterFor({4, 0, 7}, 2), CoreCounts(8, 2));
+  EXPECT_EQ(sheaf.BetterFor({7, 0.8, 8}, 2), std::nullopt);
+  EXPECT_EQ(sheaf.BetterFor({0.1, 0.3, 1}, 2), std::nullopt);
+  EXPECT_EQ(peer.BetterFor({4.5, 0, 9}, 0), CoreCounts(8, 0));
+}
+
 TEST(ReplicaNames, FaultsAreAimedAtTheBusiestReplicasAndNeverAtOneTwice) {
   ReplicaNames names(3);
   names.Aim(7, 3, std::array{0.0, 5.0, 90.0});

@@ -29,6 +29,7 @@ constexpr double kProbeGapS = 4;  // With --start-at: for checking one probe and
 constexpr double kNearMissShare = 0.9;
 constexpr double kGuessPerCore = 100;
 constexpr int kMostVoidRepeats = 2;  // Of one step of a search.
+constexpr int kMostHalvings = 2;
 constexpr uint32_t kMostDelayThreads = 8;
 
 // `void_runs` counts the void runs of the search that led to this one.
@@ -146,6 +147,7 @@ class Benchmark {
         Grow(CalmPlan(std::ranges::max(rates),
                       options_.rate ? FullDurationS() : options_.duration_s.value_or(options_.probe_s))));
     SHEAF_TRY(OpenSession(rates[0]));
+    SHEAF_TRY(FitCores(rates[0]));
     for (size_t i = 0; i < rates.size(); ++i) {
       RunPlan plan = options_.rate ? FullPlan(rates[i])
                                    : ProbePlan(rates[i], options_.duration_s.value_or(options_.probe_s));
@@ -217,6 +219,36 @@ class Benchmark {
     return {};
   }
 
+  // Unless the split of the cores was given, measures each role's CPU, and starts afresh if another split
+  // suits it better. Returns whether it did.
+  Result<bool> FitCores(double rate) {
+    if (!fits_cores_ || !session_->layout().cores.is_split) return false;
+    Tally tally;
+    // In an overload, work is refused or goes another way.
+    for (int halvings = 0; halvings <= kMostHalvings; ++halvings) {
+      RunPlan plan = CalmPlan(std::ldexp(rate, -halvings), kBriefProbeS);
+      plan.spike_factor = 1;
+      plan.start_unix_s.reset();
+      SHEAF_ASSIGN(tally, Measure(plan));
+      if (IsBroken(tally)) {
+        SHEAF_TRY(Print(tally, options_.output));
+        return Judge(tally);
+      }
+      if (VerdictOf(tally) != Verdict::kFailed) break;
+    }
+    CoreLoad load{.clients = tally.costs.client_cpu_s / tally.duration_s};
+    for (const auto& [role, seconds] : tally.costs.server_cpu_s)
+      (role == "router" ? load.routers : load.servers) += seconds / tally.duration_s;
+    const std::optional<CoreCounts> better =
+        session_->layout().cores.BetterFor(load, session_->layout().routers);
+    if (!better) return false;
+    LogInfo("starting again with --client-cores ", better->clients, " --router-cores ", better->routers);
+    options_.system.client_cores = better->clients;
+    options_.system.router_cores = better->routers;
+    SHEAF_TRY(OpenSession(rate));
+    return true;
+  }
+
   Status Grow(const RunPlan& plan) {
     return growth_->GrowFor({plan.rate, plan.duration_s, plan.spike_factor, 1, plan.seed});
   }
@@ -256,7 +288,19 @@ class Benchmark {
     const auto confirm = [&](double rate) { return measure(FullPlan(rate)); };
 
     SHEAF_TRY(OpenSession(guess));
-    SHEAF_ASSIGN(const double best, ProbeForMaxRate(guess, probe));
+    SHEAF_ASSIGN(double best, ProbeForMaxRate(guess, probe));
+    const SystemOptions first = options_.system;
+    SHEAF_ASSIGN(const bool has_new_split, IsBroken(*outcome) ? Result<bool>(false) : FitCores(best));
+    if (has_new_split) {
+      std::optional<Tally> first_outcome = std::exchange(outcome, std::nullopt);
+      SHEAF_ASSIGN(const double second_best, ProbeForMaxRate(best, probe));
+      if (second_best < best && !IsBroken(*outcome)) {
+        options_.system = first;
+        outcome = std::move(first_outcome);
+        is_spent = true;
+      }
+      best = std::max(best, second_best);
+    }
     if (!options_.no_confirm && !IsBroken(*outcome)) {
       outcome.reset();
       SHEAF_TRY(ConfirmMaxRate(best, confirm));
@@ -266,6 +310,7 @@ class Benchmark {
   }
 
   RunOptions options_;
+  const bool fits_cores_ = !options_.system.client_cores && !options_.system.router_cores;
   Workload workload_;
   std::optional<TraceGrowth> growth_;
   Reference reference_;

@@ -40,6 +40,7 @@ class Session {
   // session is no longer as it began.
   Result<Tally> Measure(const RunPlan& plan);
 
+  const Layout& layout() const { return layout_; }
   // The service's number for the newest version so far.
   uint64_t version() const { return versions_.rbegin()->first; }
 
