@@ -236,7 +236,12 @@ LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* 
   std::array<const std::byte*, kRowsAtOnce> rows{};
   size_t cached_ids = 0;
   size_t routed_ids = 0;
+  size_t next_feature = 0;
+  uint32_t left_in_feature = 0;
   for (const Piece& piece : std::span(pieces_).subspan(asker.first_piece, asker.piece_count)) {
+    while (left_in_feature == 0) left_in_feature = asker.asked.lengths[next_feature++];
+    left_in_feature -= piece.count;
+    const bool is_pooled = pooling.features[next_feature - 1].mode != PoolMode::kNone;
     const Part& part = parts_[piece.part];
     const size_t row_bytes = part.row_bytes;
     for (uint32_t first = 0; first < piece.count; first += kRowsAtOnce) {
@@ -250,7 +255,8 @@ LookupStats Batch::Pool(const Member& asker, const Pooling& pooling, RowStatus* 
       } else {
         FindScattered(asker, piece, first, std::span(rows).first(count), statuses, used.data());
       }
-      pooler.Add(std::span(rows).first(count), statuses);
+      is_pooled ? pooler.Add(std::span(rows).first(count), statuses)
+                : pooler.Keep(std::span(rows).first(count), row_bytes);
       statuses += count;
     }
     const size_t cached = CachedIn(piece);

@@ -94,13 +94,15 @@ Result<size_t> PooledFloats(const Pooling& pooling, std::span<const uint32_t> le
   size_t ids = 0;
   for (size_t i = 0; i < lengths.size(); ++i) {
     const auto [bags, mode] = pooling.features[i];
-    if (mode > PoolMode::kMean) return wrong("feature ", i, " has no known mode");
+    if (mode > PoolMode::kNone) return wrong("feature ", i, " has no known mode");
+    ids += lengths[i];
+    if (mode == PoolMode::kNone && bags != 0) return wrong("feature ", i, " is not pooled, but has bags");
+    if (mode == PoolMode::kNone) continue;
     if (bags > rest.size()) return wrong("there are more bags than the ", pooling.lengths.size(), " lengths");
     const std::span own = std::exchange(rest, rest.subspan(bags)).first(bags);
     if (const uint64_t total = std::accumulate(own.begin(), own.end(), uint64_t{0}); total != lengths[i])
       return wrong("the bags of feature ", i, " hold ", total, " IDs, but it has ", lengths[i]);
     floats += size_t{bags} * shapes[i].dim;
-    ids += lengths[i];
   }
   if (!rest.empty()) return wrong("there are ", rest.size(), " more lengths than bags");
   if (!pooling.weights.empty() && pooling.weights.size() != ids)
@@ -115,6 +117,14 @@ Result<size_t> PooledFloats(const Pooling& pooling, std::span<const uint32_t> le
 Status CheckRoom(const Request& request, std::span<const TableShape> shapes, const Pooling& pooling,
                  std::span<RowStatus> statuses) {
   SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, request.lengths, shapes));
+  size_t kept_bytes = 0;
+  for (size_t i = 0; i < shapes.size(); ++i) {
+    if (pooling.features[i].mode == PoolMode::kNone) kept_bytes += request.lengths[i] * shapes[i].row_bytes();
+  }
+  if (pooling.rows.size() < kept_bytes) {
+    return Error(Code::kInvalidArgument, "the unpooled features need ", kept_bytes,
+                 " bytes of rows, but there is room for ", pooling.rows.size());
+  }
   const size_t bags = pooling.lengths.size();
   if (pooling.vectors.size() >= floats && pooling.bag_statuses.size() >= bags &&
       statuses.size() >= request.ids.size())
@@ -122,6 +132,11 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes, con
   return Error(Code::kInvalidArgument, "the answer needs ", floats, " floats, ", bags,
                " statuses of bags and ", request.ids.size(), " of IDs, but there is room for ",
                pooling.vectors.size(), ", ", pooling.bag_statuses.size(), " and ", statuses.size());
+}
+
+void Pooler::Keep(std::span<const std::byte* const> rows, size_t row_bytes) {
+  for (const std::byte* row : rows) kept_ = std::copy_n(row, row_bytes, kept_);
+  if (weights_ != nullptr) weights_ += rows.size();
 }
 
 // Passes features that have no bags.

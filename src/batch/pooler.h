@@ -26,6 +26,8 @@ class Pooler {
 
   // A row is read only if it is kFound. All bags have been written once the last row has been added.
   void Add(std::span<const std::byte* const> rows, const RowStatus* statuses);
+  // In its place, for rows of an unpooled feature. Those that were not found must be zeros.
+  void Keep(std::span<const std::byte* const> rows, size_t row_bytes);
 
  private:
   struct OpenBag {
@@ -46,6 +48,7 @@ class Pooler {
   const std::span<const TableShape> shapes_;
   const float* weights_;  // from the next row's on, or null
   float* sum_;            // the open bag's
+  std::byte* kept_ = pooling_.rows.data();
   size_t bag_ = 0;
   OpenBag open_;
   size_t next_feature_ = 0;

@@ -215,6 +215,35 @@ static void BagsArePooled(sheaf_client* client) {
         bag_statuses[1] == SHEAF_ROW_FOUND);
 }
 
+static void OneLookupPoolsSomeFeaturesAndSaysWhereItsTimeWent(sheaf_client* client) {
+  const uint64_t ids[] = {5, UINT64_MAX, 4, 6};
+  const uint32_t lengths[] = {2, 2};
+  const float weights[] = {7, 7, 1, 2};
+  float rows[2][DIM] = {{9, 9}, {9, 9}};
+  float vector[DIM] = {9, 9};
+  uint8_t statuses[4];
+  uint8_t bag_status;
+  const sheaf_request request = {2, kTables, lengths, 4, ids, DEADLINE_US};
+  const sheaf_pooled_feature features[] = {{0, SHEAF_POOL_NONE}, {1, SHEAF_POOL_SUM}};
+  const sheaf_pooling pooling = {features, 1, &lengths[1], weights, vector, DIM, &bag_status};
+  sheaf_timing timing = {0};
+  sheaf_output output = {rows, sizeof rows - 1, statuses, .pooling = &pooling, .timing = &timing};
+  sheaf_outcome outcome;
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_INVALID_ARGUMENT);
+  CHECK(rows[0][0] == 9 && vector[0] == 9);
+
+  /* The output of a program from before `timing` ends where that begins. */
+  output.rows_capacity = sizeof rows;
+  CHECK(sheaf_lookup_sized(client, &request, sizeof request, &output, offsetof(sheaf_output, timing),
+                           &outcome, sizeof outcome, NULL) == SHEAF_OK);
+  CHECK(offsetof(sheaf_output, timing) == 48 && timing.total_us == 0);
+  CHECK(IsRowOf(rows[0], 2, 5) && rows[1][0] == 0 && statuses[1] == SHEAF_ROW_MISSING);
+  CHECK(vector[1] == ValueOf(2, 4, 1) + (2 * ValueOf(2, 6, 1)) && bag_status == SHEAF_ROW_FOUND);
+
+  CHECK(sheaf_lookup(client, &request, &output, &outcome, NULL) == SHEAF_OK);
+  CHECK(timing.total_us >= timing.queued_us && strstr(timing.slowest_peer, ":") != NULL);
+}
+
 static void MetricsCountTheLookupsSoFar(sheaf_client* client) {
   const sheaf_metrics* metrics;
   CHECK(sheaf_read_metrics(client, &metrics, NULL) == SHEAF_OK);
@@ -261,6 +290,7 @@ int main(int argc, char** argv) {
     FailuresSayWhyAndWriteNothing(client);
     FeaturesLandInColumns(client);
     BagsArePooled(client);
+    OneLookupPoolsSomeFeaturesAndSaysWhereItsTimeWent(client);
     StructuresOfOtherReleasesWork(client);
     ALookupCanBeCancelled(client, &finished);
     ManyLookupsCanBeInFlight(client, &finished);

@@ -90,7 +90,9 @@ class MemoryAnswer final : public Answer {
       std::vector<std::byte> row(shapes_[feature].row_bytes());
       for (size_t i = 0; i < request_.lengths[feature]; ++i, ++at) {
         statuses[at] = Write(tables_[feature].get(), request_.ids[at], row);
-        pooler.Add(std::array<const std::byte*, 1>{row.data()}, &statuses[at]);
+        const std::array<const std::byte*, 1> rows{row.data()};
+        pooling.features[feature].mode == PoolMode::kNone ? pooler.Keep(rows, row.size())
+                                                          : pooler.Add(rows, &statuses[at]);
       }
     }
     return LookupStats();
