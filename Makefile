@@ -31,7 +31,7 @@ env:
 	@scripts/python-env.sh
 
 tools: env
-	@$(INSTALL) build test lint python package
+	@$(INSTALL) build test lint python java package
 
 test: test-cpp test-simulations test-python
 
@@ -43,8 +43,8 @@ test-simulations: python
 	$(call ctest,release) --label-regex release_only
 
 python: env
-	@$(INSTALL) build
-	$(call build,release,all,$(WITH_PYTHON))
+	@$(INSTALL) build java
+	$(call build,release,all,$(WITH_PYTHON) -DSHEAF_JAVA=ON)
 
 test-python: python
 	@$(INSTALL) test
@@ -97,14 +97,14 @@ fuzz: build-asan
 	scripts/fuzz.sh build/asan $(FUZZ_SECONDS) $(JOBS)
 
 libraries:
-	@$(INSTALL) build
-	$(call build,release,sheaf_shared sheaf_bundled)
+	@$(INSTALL) build java
+	$(call build,release,sheaf_shared sheaf_bundled sheaf_jar,-DSHEAF_JAVA=ON)
 
 package: env build libraries
 	@$(INSTALL) python package
 	rm -rf dist
 	cd build/release && cpack
-	mkdir dist && mv build/release/*.deb dist/
+	mkdir dist && mv build/release/*.deb dist/ && cp $$(realpath build/release/java/sheaf.jar) dist/
 	later=$$(scripts/python-env.sh python/later-python.yml) && \
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(IN_ENV) pip wheel --no-index --no-deps --no-build-isolation --wheel-dir dist \
 	    -Cwheel.py-api=cp311 -Ccmake.define.SHEAF_LATER_PYTHON="$$later" .
@@ -113,13 +113,14 @@ test-package: package
 	$(IN_ENV) pytest tests/packaging
 
 lint: env
-	@$(INSTALL) build lint
-	$(call build,lint,generated_sources,$(WITH_PYTHON))
+	@$(INSTALL) build lint java
+	$(call build,lint,generated_sources,$(WITH_PYTHON) -DSHEAF_JAVA=ON)
 	$(IN_ENV) scripts/lint.sh $(JOBS)
 
 format: env
 	@$(INSTALL) lint
-	git ls-files '*.c' '*.cc' '*.h' | xargs clang-format-19 -i
+	git ls-files '*.c' '*.cc' '*.h' '*.java' | xargs clang-format-19 -i
+	git ls-files '*.go' | xargs scripts/with-go.sh gofmt -w
 	$(IN_ENV) ruff format
 
 clean:

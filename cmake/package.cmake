@@ -15,6 +15,7 @@ install(FILES ${PROJECT_BINARY_DIR}/sheaf-config-version.cmake DESTINATION ${cma
 
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)
 install(DIRECTORY proto DESTINATION share/sheaf)
+install(DIRECTORY go DESTINATION share/sheaf REGEX "_test\\.go$|\\.yml$" EXCLUDE)
 install(FILES deploy/prometheus/alerts.yml DESTINATION share/sheaf/prometheus)
 install(FILES deploy/grafana/dashboard.json DESTINATION share/sheaf/grafana)
 install(DIRECTORY docs examples TYPE DOC)
@@ -28,7 +29,7 @@ sheaf_install_notices(DESTINATION ${CMAKE_INSTALL_DOCDIR}/third-party PACKAGES $
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Sheaf maintainers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "versioned, sharded embedding lookup service")
-set(CPACK_PACKAGE_DESCRIPTION "The servers, the command line, the benchmark, and the C and C++ client.")
+set(CPACK_PACKAGE_DESCRIPTION "The servers, the command line, the benchmark, and the C, C++ and Go clients.")
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs those Debian packages of the named groups that are missing.
-# Usage: install-packages.sh build|test|lint|python|package...
+# Usage: install-packages.sh build|test|lint|python|java|package...
 set -euo pipefail
 
 declare -A groups=(
@@ -12,6 +12,7 @@ declare -A groups=(
     e2fsprogs libfaketime libeatmydata1 strace"
   [lint]="git clang-19 clang-tidy-19 clang-format-19 libclang-rt-19-dev llvm-19 shellcheck"
   [python]="git python3-dev python3-venv"
+  [java]="openjdk-17-jdk-headless"
   [package]="dpkg-dev file python3-numpy systemd"
 )
 [[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"

@@ -14,7 +14,8 @@ import sheaf
 from sheaf.testing import InMemoryClient
 from tests.checker.service import LocalCluster, eventually
 from tests.interfaces.grpc_caller import Caller, load_messages
-from tests.interfaces.support import DEADLINE_MS, Cluster, run, running_cluster
+from tests.interfaces.languages import build_go, build_java
+from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run, running_cluster
 from tests.interfaces.test_hosts import build
 
 ROWS = np.arange(40, dtype=np.float32).reshape(10, 4)
@@ -114,6 +115,13 @@ def test_c_marks_a_lookup_and_a_description(scene: Scene, tmp_path: Path) -> Non
     (tmp_path / "main.c").write_text(C_PROGRAM)
     told = run(build(tmp_path / "main", tmp_path / "main.c"), scene.cluster.folder)
     assert json.loads(told) == [1, *3 * [scene.is_stale]]
+
+
+def test_java_and_go_mark_a_lookup(scene: Scene, tmp_path: Path) -> None:
+    java = build_java(ROOT / "examples/java/Lookup.java", tmp_path)
+    for example in (java, build_go(ROOT / "examples/go/lookup.go", tmp_path)):
+        told = run(*example, scene.cluster.folder, "t", 1)
+        assert told.startswith("version 1, in doubt\n" if scene.is_stale else "version 1\n")
 
 
 def test_grpc_marks_lookups_and_the_list_of_models(scene: Scene, tmp_path: Path) -> None:

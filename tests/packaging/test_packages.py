@@ -1,12 +1,15 @@
 """What `make package` leaves in dist/ does the main job away from the checkout."""
 
 import os
+import shutil
 import sysconfig
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from tests.interfaces.languages import build_go, build_java
 from tests.interfaces.support import ROOT, Cluster, run, running_cluster
 from tests.interfaces.test_hosts import DAEMON_THREADS
 
@@ -83,6 +86,25 @@ def test_pkg_config_finds_each_library(usr: Path, tmp_path: Path, library: str) 
     flags = run("pkg-config", "--cflags", "--libs", description, env=BARE).split()
     run("cc", usr / "share/doc/sheaf/examples/c/lookup.c", *flags, "-o", tmp_path / "lookup", env=BARE)
     assert f"lib{library}.so" in run("objdump", "--private-headers", tmp_path / "lookup")
+
+
+def test_java_and_go_programs_build_against_the_jar_and_the_deb(
+    usr: Path, cluster: Cluster, tmp_path: Path
+) -> None:
+    (table := tmp_path / "version/halves").mkdir(parents=True)
+    np.save(table / "vectors.npy", np.array([[0.5, 1.5]], np.float16))
+    run(cluster.program, "publish", "--cluster", cluster.folder, table.parent)
+    (jar,) = ROOT.glob("dist/*.jar")
+    (found,) = usr.glob("lib/**/pkgconfig/sheaf.pc")
+    examples, installed = (
+        usr / "share/doc/sheaf/examples",
+        os.environ | {"PKG_CONFIG_PATH": str(found.parent)},
+    )
+    java = build_java(examples / "java/Lookup.java", tmp_path, Path(shutil.copy(jar, tmp_path)))
+    go = build_go(examples / "go/lookup.go", tmp_path, usr / "share/sheaf/go", installed)
+    for example, environment in ((java, BARE), (go, BARE | {"LD_LIBRARY_PATH": str(found.parents[1])})):
+        told = run(*example, cluster.folder, "halves", 0, 8, env=environment, cwd=tmp_path)
+        assert told.endswith("0: 0.5 1.5\n8: missing\n")
 
 
 @pytest.mark.parametrize("source", ["wheel", "git"])

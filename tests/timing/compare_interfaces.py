@@ -6,9 +6,12 @@ of the rounds. A Python lookup includes taking the array of every table from its
 
 import asyncio
 import collections
+import contextlib
+import ctypes
 import inspect
 import resource
 import statistics
+import subprocess
 import tempfile
 import time
 from collections.abc import Callable
@@ -21,13 +24,14 @@ from numpy.typing import NDArray
 
 import sheaf
 from tests.interfaces.grpc_caller import Caller, load_messages
+from tests.interfaces.languages import build_go, build_java
 from tests.interfaces.support import BUILD, DEADLINE_MS, SHEAF, Cluster, run, running_cluster
 
 TABLES, ROWS, DIM, SHARDS = 40, 50_000, 32, 8
 ROUNDS = 21
 DISTINCT_REQUESTS = 50
 # Tables, IDs a table, and lookups a round.
-SIZES = [(1, 10, 500), (40, 100, 300), (40, 2500, 20)]
+SIZES = [(4, 10, 500), (40, 100, 300), (40, 2500, 20)]
 
 Times = tuple[float, float]  # the median lookup and the caller's CPU time for each, in microseconds
 
@@ -96,7 +100,37 @@ def time_program(*command: object) -> Times:
     return elapsed * 1e6, (after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime) * 1e6
 
 
-def compare(cluster: Cluster, caller: Caller, tables: int, ids_per_table: int, lookups: int) -> None:
+def cpu_time_s(pid: int) -> float:
+    clock = ctypes.c_int()
+    assert ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock)) == 0
+    return time.clock_gettime(clock.value)
+
+
+def time_round(program: subprocess.Popen[str], lookups: int) -> Times:
+    """The program lives through all rounds, as Python's client does, and as a JIT compiler needs."""
+    assert program.stdout is not None
+    for count in (lookups // 10, lookups):  # The first pass warms up.
+        cpu_before = cpu_time_s(program.pid)
+        print(count, file=program.stdin, flush=True)
+        median = float(program.stdout.readline())
+    return median, (cpu_time_s(program.pid) - cpu_before) / lookups * 1e6
+
+
+def build_programs(folder: Path) -> dict[str, list[object]]:
+    native: list[object] = [BUILD / "tests/timing/time_lookups"]
+    java = build_java(Path(__file__).with_name("TimeLookups.java"), folder)
+    go = build_go(Path(__file__).with_name("time_lookups.go"), folder)
+    return {"C++": native, "C": native, "Java": java, "Java, futures": java, "Go": go}
+
+
+def compare(
+    cluster: Cluster,
+    caller: Caller,
+    commands: dict[str, list[object]],
+    tables: int,
+    ids_per_table: int,
+    lookups: int,
+) -> None:
     ids = np.random.default_rng(0).integers(0, ROWS, (DISTINCT_REQUESTS, tables, ids_per_table))
     ids_file = cluster.folder.parent / "ids"
     ids.tofile(ids_file)
@@ -105,14 +139,17 @@ def compare(cluster: Cluster, caller: Caller, tables: int, ids_per_table: int, l
         np.savetxt(f"{ids_file}-{table}", some, "%d")
         arguments.append(f"t{table}=@{ids_file}-{table}")
     rounds: dict[str, list[Times]] = collections.defaultdict(list)
-    with sheaf.Client(cluster) as client:
+    with sheaf.Client(cluster) as client, contextlib.ExitStack() as running:
         interfaces = python_interfaces(client, caller, ids)
+        programs = {}
+        for name, command in commands.items():
+            words = [str(word) for word in (*command, name, cluster.folder, ids_file, tables, ids_per_table)]
+            programs[name] = running.enter_context(
+                subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+            )
         for _ in range(ROUNDS):
-            for language in ("C++", "C"):
-                program = BUILD / "tests/timing/time_lookups"
-                output = run(program, language, cluster.folder, ids_file, tables, ids_per_table, lookups)
-                elapsed, cpu = map(float, output.split())
-                rounds[language].append((elapsed, cpu))
+            for name, program in programs.items():
+                rounds[name].append(time_round(program, lookups))
             for name, look_up in interfaces.items():
                 rounds[name].append(asyncio.run(time_lookups(look_up, lookups)))
             rounds["sheaf lookup"].append(
@@ -137,8 +174,9 @@ def main() -> None:
         vectors = np.random.default_rng(0).random((ROWS, DIM)).astype(np.float16)
         sheaf.publish(cluster, {f"t{i}": vectors for i in range(TABLES)})
         caller = Caller(cluster, load_messages(Path(folder)), cluster.certificate("reader"))
+        commands = build_programs(Path(folder))
         for size in SIZES:
-            compare(cluster, caller, *size)
+            compare(cluster, caller, commands, *size)
 
 
 if __name__ == "__main__":

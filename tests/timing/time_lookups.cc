@@ -1,8 +1,7 @@
 // The C and C++ side of compare_interfaces.py: blocking lookups, one after another, into one reused buffer.
-// Usage: time_lookups C|C++ CLUSTER IDS_FILE TABLES IDS_PER_TABLE LOOKUPS
-// Prints the median time of a lookup and the process's CPU time for each, in microseconds.
+// Usage: time_lookups C|C++ CLUSTER IDS_FILE TABLES IDS_PER_TABLE
+// For each number on standard input, it makes that many lookups and prints their median time in microseconds.
 #include <algorithm>
-#include <ctime>
 #include <functional>
 #include <iostream>
 #include <memory>
@@ -52,7 +51,7 @@ Result<LookUp> ThroughC(const std::string& cluster, const std::vector<std::strin
 }
 
 Status TimeLookups(std::string_view language, const std::string& cluster, const std::string& ids_file,
-                   size_t table_count, uint32_t ids_per_table, size_t lookups) {
+                   size_t table_count, uint32_t ids_per_table) {
   SHEAF_ASSIGN(const std::string text, ReadFile(ids_file));
   const std::span ids(reinterpret_cast<const uint64_t*>(text.data()), text.size() / sizeof(uint64_t));
 
@@ -64,24 +63,17 @@ Status TimeLookups(std::string_view language, const std::string& cluster, const 
   std::vector<RowStatus> statuses(size);
   SHEAF_ASSIGN(const LookUp look_up_one, language == "C" ? ThroughC(cluster, tables) : ThroughCpp(cluster));
 
-  std::vector<Duration> times;
-  const auto look_up = [&](size_t count) {
-    times.clear();
-    for (size_t i = 0; i < count; ++i) {
+  for (size_t lookups = 0; std::cin >> lookups;) {
+    std::vector<Duration> times(lookups);
+    for (size_t i = 0; i < lookups; ++i) {
       const Request request{tables, lengths, ids.subspan(i % (ids.size() / size) * size, size), kDeadline};
       const Time start = Now();
       SHEAF_TRY(look_up_one(request, {rows, statuses}));
-      times.push_back(Now() - start);
+      times[i] = Now() - start;
     }
-    return Status();
-  };
-  SHEAF_TRY(look_up(lookups / 10));
-  const std::clock_t cpu_before = std::clock();
-  SHEAF_TRY(look_up(lookups));
-  const double cpu_s = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
-
-  std::ranges::sort(times);
-  std::cout << Seconds(times[lookups / 2]) * 1e6 << ' ' << cpu_s / static_cast<double>(lookups) * 1e6 << '\n';
+    std::ranges::sort(times);
+    std::cout << Seconds(times[lookups / 2]) * 1e6 << '\n' << std::flush;
+  }
   return {};
 }
 
@@ -89,9 +81,9 @@ Status TimeLookups(std::string_view language, const std::string& cluster, const 
 }  // namespace sheaf
 
 int main(int argc, char** argv) {
-  SHEAF_CHECK(argc == 7);
-  const sheaf::Status status = sheaf::TimeLookups(argv[1], argv[2], argv[3], std::stoul(argv[4]),
-                                                  std::stoul(argv[5]), std::stoul(argv[6]));
+  SHEAF_CHECK(argc == 6);
+  const sheaf::Status status =
+      sheaf::TimeLookups(argv[1], argv[2], argv[3], std::stoul(argv[4]), std::stoul(argv[5]));
   if (!status.ok()) std::cerr << status.ToString() << '\n';
   return status.ok() ? 0 : 1;
 }

@@ -1,0 +1,120 @@
+package sheaf;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.Buffer;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** The border with native.cc, which trusts its arguments: text and buffers must come from the checks here. */
+final class Native {
+  static {
+    try (InputStream library = Native.class.getResourceAsStream("/libsheaf_jni.so")) {
+      Path file = Files.createTempFile("libsheaf_jni", ".so").toAbsolutePath();
+      try {
+        try (OutputStream copy = Files.newOutputStream(file)) {
+          library.transferTo(copy);
+        }
+        System.load(file.toString());
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException error) {
+      throw new UncheckedIOException("cannot unpack Sheaf's library into java.io.tmpdir", error);
+    }
+  }
+
+  private Native() {}
+
+  static byte[] text(String text) {
+    if (text.indexOf(0) >= 0) {
+      throw new IllegalArgumentException("a name has a zero character: " + text.replace("\0", "\\0"));
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    return Arrays.copyOf(bytes, bytes.length + 1);
+  }
+
+  /** What lies between its position and its limit. Accepts null. */
+  static ByteBuffer writable(ByteBuffer buffer) {
+    return buffer == null ? null : checked(buffer.slice());
+  }
+
+  static FloatBuffer writable(FloatBuffer buffer) {
+    if (buffer == null) {
+      return null;
+    }
+    FloatBuffer slice = checked(buffer.slice());
+    if (slice.order() != ByteOrder.nativeOrder() || !isAligned(slice)) {
+      throw new IllegalArgumentException("a FloatBuffer must be aligned, and in ByteOrder.nativeOrder()");
+    }
+    return slice;
+  }
+
+  private static <T extends Buffer> T checked(T buffer) {
+    if (!buffer.isDirect() || buffer.isReadOnly()) {
+      throw new IllegalArgumentException(
+          "a buffer must be direct and writable: use ByteBuffer.allocateDirect");
+    }
+    return buffer;
+  }
+
+  /** How native.cc throws. */
+  private static void fail(int code, byte[] message) {
+    throw new SheafException(SheafException.Code.of(code), new String(message, UTF_8));
+  }
+
+  static native long connect(
+      byte[] cluster, byte[] model, boolean direct, int threads, int timeoutMs, long minVersion);
+
+  static native long snapshot(long client, long version);
+
+  static native void close(long client);
+
+  /** The numbers get the version, and whether it is in doubt. */
+  static native void describeVersion(long client, long[] numbers);
+
+  /** The numbers get the three of a shape, and the row count. */
+  static native void describeTable(long client, byte[] table, long[] numbers);
+
+  /** The numbers get the version. */
+  static native byte[] metadata(long client, byte[] key, long[] numbers);
+
+  /**
+   * Copies the arrays, and borrows the buffers until the call has ended. {@code pools} has each feature's bag
+   * count and mode, or is empty. Unless {@code mailbox} is 0, it gets the ticket at the end.
+   */
+  static native long start(long client, byte[] tables, int[] lengths, long[] ids, int[] pools,
+      int[] bagLengths, float[] weights, long deadlineUs, long minVersion, boolean allowPartial,
+      boolean timing, ByteBuffer rows, FloatBuffer vectors, long mailbox, long ticket);
+
+  /** Whether the call has ended. Once it says so, only {@link #finish} may follow. */
+  static native boolean await(long call, int timeoutMs);
+
+  /** Returns once the call has ended. Only {@link #finish} may follow. */
+  static native void cancel(long call);
+
+  /**
+   * Frees a call that has ended, and whose ticket has been taken. Throws its error, or returns its slowest
+   * peer. {@link Result} reads the arrays.
+   */
+  static native byte[] finish(long call, long[] numbers, int[] shapes, byte[] statuses);
+
+  static native long newMailbox();
+
+  static native void endMailbox(long mailbox);
+
+  /** Waits for the next ticket. At the end it frees the mailbox, and returns 0. */
+  static native long take(long mailbox);
+
+  static native void dequantize(int dim, int type, int rowBytes, ByteBuffer rows, FloatBuffer values);
+
+  private static native boolean isAligned(FloatBuffer floats);
+}
