@@ -28,20 +28,22 @@ def exit_without_clean_up() -> NoReturn:
     os._exit(0)
 
 
-def address_of(cluster: Cluster) -> str:
-    return str(cluster.processes("router")[0]["grpc_address"])
+def address_of(cluster: Cluster, router: int = 0) -> str:
+    return str(cluster.processes("router")[router]["grpc_address"])
 
 
 class Caller:
-    def __init__(self, cluster: Cluster, messages: Any, identity: tuple[Path, Path] | None) -> None:
+    def __init__(
+        self, cluster: Cluster, messages: Any, identity: tuple[Path, Path] | None, router: int = 0
+    ) -> None:
         certificate, key = (path.read_bytes() for path in identity) if identity else (None, None)
         credentials = grpc.ssl_channel_credentials(
             cluster.certificate("ca")[0].read_bytes(), key, certificate
         )
         options = [("grpc.max_receive_message_length", -1), ("grpc.enable_http_proxy", 0)]
-        self.channel = grpc.secure_channel(address_of(cluster), credentials, options)
+        self.channel = grpc.secure_channel(address_of(cluster, router), credentials, options)
         self._messages = messages
-        self._method = self.channel.unary_unary(
+        self.method = self.channel.unary_unary(
             "/sheaf.v1.Sheaf/Lookup",
             messages.LookupRequest.SerializeToString,
             messages.LookupResponse.FromString,
@@ -53,7 +55,7 @@ class Caller:
         )
 
     def send(self, request: Any, timeout: float | None = DEADLINE_MS / 1000) -> Any:
-        return self._method(request, timeout=timeout)
+        return self.method(request, timeout=timeout)
 
     def lookup(
         self, *tables: tuple[str, Any], timeout: float | None = DEADLINE_MS / 1000, **fields: Any

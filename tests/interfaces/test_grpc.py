@@ -15,8 +15,9 @@ import numpy as np
 import pytest
 
 import sheaf
+from examples.python.hedged_grpc import hedged
 from tests.interfaces.grpc_caller import Caller, address_of, load_messages
-from tests.interfaces.support import SHEAF, Cluster, run, running_cluster, wait_until
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, paused, run, running_cluster, wait_until
 
 HALVES = np.random.default_rng(3).integers(0, 2**16, (200_000, 16), np.uint16).view(np.float16)
 BYTES = np.array([[1, 2, 3]], np.uint8)
@@ -49,6 +50,20 @@ def test_rows_are_exact_and_missing_ones_are_marked(caller: Caller, messages: An
         ("halves", messages.ELEMENT_TYPE_FLOAT16, 16, HALVES[[9, 7, 9]].tobytes(), bytes(3)),
         ("bytes", messages.ELEMENT_TYPE_UINT8, 3, b"", b""),
     ]
+
+
+def test_the_hedging_example_gets_past_a_paused_router(
+    cluster: Cluster, messages: Any, caller: Caller
+) -> None:
+    other = Caller(cluster, messages, cluster.certificate("reader"), router=1)
+    methods = [caller.method, other.method]
+    request = caller.request(("halves", [5]), min_version=0)
+    with other.channel:
+        with paused([cluster.processes("router")[1]["pid"]]):
+            for order in (methods, methods[::-1]):
+                assert hedged(order, request, PATIENCE_S, 0.01).tables[0].rows == HALVES[5].tobytes()
+        with pytest.raises(grpc.RpcError, match="NOT_FOUND"):
+            hedged(methods, caller.request(("none", [5]), min_version=0), PATIENCE_S, PATIENCE_S)
 
 
 def test_large_empty_and_concurrent_calls(caller: Caller) -> None:
