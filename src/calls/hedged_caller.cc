@@ -71,10 +71,11 @@ bool HedgedCaller::TakeReport(Call& call) {
   return call.siblings == nullptr || !std::exchange(call.siblings->reported, true);
 }
 
-void HedgedCaller::End(Call& call, const Status& outcome, Time now) {
+void HedgedCaller::End(Call& call, const Status& outcome, Time now, Duration excused) {
   const bool is_last = call.siblings == nullptr || ++call.siblings->answered == call.siblings->calls;
   const Duration allowed = call.deadline - call.started_;
-  if (outcome.ok() && is_last && TakeReport(call)) throttle_.OnAnswered(now - call.started_, allowed, now);
+  if (outcome.ok() && is_last && TakeReport(call))
+    throttle_.OnAnswered(std::max<Duration>(now - call.started_ - excused, 0ns), allowed, now);
   if (outcome.code() == Code::kOverloaded && !IsOverLimit(outcome) && TakeReport(call))
     throttle_.OnRefused(allowed, now);
   outcome.ok() ? Release(call, /*watch=*/false) : Cancel(call);
@@ -126,10 +127,10 @@ void HedgedCaller::OnDisconnected(PeerId peer, const Status& why, Time now) {
   }
 }
 
-Duration HedgedCaller::LateAfter(const Peer& peer) {
+Duration HedgedCaller::LateAfter(const Peer& peer, size_t bytes) {
   const LatencyEstimate& latency = LatencyOf(peer);
-  return std::max(kShortestDelay,
-                  latency.mean() + std::max(kLeastLateMargin, kLateDeviations * latency.deviation()));
+  const Duration margin = std::max(kLeastLateMargin, kLateDeviations * latency.DeviationOf(bytes));
+  return std::max(kShortestDelay, latency.MeanOf(bytes) + margin);
 }
 
 // For how long it has owed a reply, and given none.
@@ -163,10 +164,10 @@ Time HedgedCaller::StopsWaitingForAPeerAt(const Call& call) {
 HedgedCaller::Standing HedgedCaller::StandingOf(PeerId id, Time now) {
   const Peer& peer = PeerAt(id);
   if (!peer.connected) return Standing::kOutOfReach;
-  const Duration wait = peer.attempts.empty() ? 0ns : now - peer.attempts.front().sent;
+  const bool is_late =
+      !peer.attempts.empty() && now - peer.attempts.front().sent > peer.attempts.front().late_after;
   const bool clogged = peer.abandoned >= kMaxAbandoned;
-  if (!clogged && (!defences_ || (peer.health.trusted() && wait <= LateAfter(peer))))
-    return Standing::kTrusted;
+  if (!clogged && (!defences_ || (peer.health.trusted() && !is_late))) return Standing::kTrusted;
   LookAfter(id, now);
   if (clogged || !peer.connected) return Standing::kOutOfReach;
   if (peer.health.IsSilentAfter(SilenceOf(peer, now), now)) return Standing::kSilent;
@@ -213,8 +214,12 @@ void HedgedCaller::Abandon(Peer& peer, Time sent) {
 }
 
 void HedgedCaller::Probe(PeerId id, Time now) {
-  peers_[id].attempts.push_back(
-      {.id = ++attempts_made_, .call = nullptr, .candidate = 0, .probe = true, .sent = now});
+  peers_[id].attempts.push_back({.id = ++attempts_made_,
+                                 .call = nullptr,
+                                 .candidate = 0,
+                                 .probe = true,
+                                 .sent = now,
+                                 .late_after = LateAfter(peers_[id], 0)});
   Abandon(peers_[id], now);
   transport_.Send(id, attempts_made_, {});
 }
@@ -252,7 +257,8 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   peer.new_until = {};
   peer.health.OnWord(frame.health, now);
   const Duration latency = now - attempt.sent;
-  const Duration late_after = LateAfter(peer);
+  const Duration late_after = LateAfter(peer, attempt.bytes);
+  const Duration excused = LatencyOf(peer).ExcessOf(attempt.bytes);
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);
   if (attempt.call == nullptr) {
     --peer.abandoned;
@@ -265,7 +271,8 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
                             code == Code::kOverloaded ||
                             (code == Code::kDeadlineExceeded && peer.kind == PeerKind::kNode);
     if (was_queued && !attempt.probe) peer.health.OnServed(latency, now);
-    if (was_queued && now > attempt.due) throttle_.OnTooLate(latency, attempt.due - attempt.sent, now);
+    if (was_queued && now - excused > attempt.due)
+      throttle_.OnTooLate(latency - excused, attempt.due - attempt.sent, now);
     return;
   }
 
@@ -281,10 +288,10 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   }
   if ((call.paid_for_ & Bit(attempt.candidate)) != 0 && call.waiting_on_ != 0) budget_.Refund();
   if (latency <= late_after) peer.health.OnPromptCall();
-  LatencyOf(peer).Add(std::min(latency, 2 * late_after));
+  LatencyOf(peer).Add(attempt.bytes, std::min(latency, 2 * late_after));
   peer.health.OnServed(latency, now);
   if (call.has_only_part && now >= believes_parts_until_) return SeekWhole(call, attempt.candidate, now);
-  End(call, status, now);
+  End(call, status, now, excused);
 }
 
 void HedgedCaller::SeekWhole(Call& call, uint32_t passed, Time now) {
@@ -371,19 +378,27 @@ Status HedgedCaller::WhyUnanswered(const Call& call) {
 void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
   const PeerId id = call.candidates[candidate];
   Peer& peer = peers_[id];
+  const Call* ahead =
+      !peer.attempts.empty() && peer.attempts.back().sent == now ? peer.attempts.back().call : nullptr;
+  const bool follows = ahead != nullptr && call.siblings != nullptr && ahead->siblings == call.siblings;
+  const size_t bytes = call.reply_bytes + (follows ? peer.attempts.back().bytes : 0);
+  const Duration late_after = LateAfter(peer, bytes);
   peer.attempts.push_back({.id = ++attempts_made_,
                            .call = &call,
                            .candidate = static_cast<uint32_t>(candidate),
                            .probe = false,
-                           .sent = now});
+                           .sent = now,
+                           .bytes = bytes,
+                           .late_after = late_after});
   call.waiting_on_ |= Bit(candidate);
   call.asked_ |= Bit(candidate);
   transport_.Send(id, attempts_made_, call.payload);
 
   // Hedge while there is still time for the hedge to be answered, but not so early that an ordinary call is.
   const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
-  const Duration latest = std::max({kShortestDelay, (horizon - now) * 2 / 5, LatencyOf(peer).mean() * 3 / 2});
-  const Duration delay = std::min({LateAfter(peer), latest, kSilence / 2});
+  const Duration latest =
+      std::max({kShortestDelay, (horizon - now) * 2 / 5, LatencyOf(peer).MeanOf(bytes) * 3 / 2});
+  const Duration delay = std::min({late_after, latest, kSilence / 2});
   call.lonely_until_ = now + std::min(2 * delay, kSilence / 2);
   Schedule(call, defences_ ? now + delay : kNever);
 }
@@ -416,7 +431,8 @@ void HedgedCaller::Hedge(Call& call, Time now) {
   }
   if (const int next = Choose(call, now); next >= 0) {
     // A hedge that would come too late only takes time from calls that could still succeed.
-    const bool useful = now + (LatencyOf(peers_[call.candidates[next]]).mean() * 3 / 4) < call.deadline;
+    const bool useful =
+        now + (LatencyOf(peers_[call.candidates[next]]).MeanOf(call.reply_bytes) * 3 / 4) < call.deadline;
     if (useful && (all_broken || budget_.Spend())) {
       if (!all_broken && call.is_rare_) call.paid_for_ |= Bit(next);
       counters_.hedges.Add();

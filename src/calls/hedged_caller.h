@@ -21,9 +21,9 @@
 namespace sheaf {
 
 // 1. A call goes to its first candidate that is connected and trusted, or else to the least bad.
-// 2. A straggler, a call that is late while its siblings have been answered, also goes to the next, within a
-//    budget. So does a call that was refused for overload. The late peer is no longer trusted. A
-//    quiet caller earns few hedges, so it gets back those that win.
+// 2. A straggler, a call that is late for its size while its siblings have been answered, also goes to the
+//    next, within a budget. So does a call that was refused for overload. The late peer is no longer
+//    trusted. A quiet caller earns few hedges, so it gets back those that win.
 // 3. Leaving a broken peer is free: one that hangs up, refuses, says that it is broken, or leaves a call
 //    unanswered for kSilence with no sign that it is only busy.
 // 4. While replies keep coming too late, only a share of lookups should be made (see Throttle).
@@ -71,7 +71,8 @@ class HedgedCaller {
     size_t last_resorts =
         0;  // so many at the end are used only if the others are out of reach, or lack the rows
     Payload payload;
-    Time wanted_by;  // hedges leave early enough for this
+    size_t reply_bytes = 0;  // by which its lateness is judged
+    Time wanted_by;          // hedges leave early enough for this
     Time deadline;
     Siblings* siblings = nullptr;  // optional
     // It ends once every candidate has been silent or unreachable for as long as it would wait for a
@@ -177,6 +178,8 @@ class HedgedCaller {
     uint32_t candidate;
     bool probe;
     Time sent;
+    size_t bytes = 0;  // of its reply, and of its siblings' that are ahead of it at the peer
+    Duration late_after{};
     Time due = kNever;  // if its call got no answer: the throttle hears of a reply after this
   };
   struct Peer {
@@ -192,7 +195,7 @@ class HedgedCaller {
 
   Peer& PeerAt(PeerId peer);
   LatencyEstimate& LatencyOf(const Peer& peer) { return latencies_[static_cast<size_t>(peer.kind)]; }
-  Duration LateAfter(const Peer& peer);
+  Duration LateAfter(const Peer& peer, size_t bytes);
   Standing StandingOf(PeerId id, Time now);
   int Choose(const Call& call, Time now);
   void LookAfter(PeerId id, Time now);
@@ -215,7 +218,8 @@ class HedgedCaller {
   void Schedule(Call& call, Time when);
   void Release(Call& call, bool watch);
   static bool TakeReport(Call& call);
-  void End(Call& call, const Status& outcome, Time now);
+  // `excused` is the part of its time that its size explains.
+  void End(Call& call, const Status& outcome, Time now, Duration excused = 0ns);
   Status WhyUnanswered(const Call& call);
 
   Transport& transport_;

@@ -60,6 +60,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     call.siblings = siblings;
     call.awaits_first_dials = true;
     call.payload = Bytes::Copy(AsBytes("call"));
+    call.reply_bytes = reply_bytes_;
     call.wanted_by = call.deadline = now_ + deadline;
     caller_.Start(call, now_);
     return call;
@@ -105,6 +106,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   Time now_ = Time() + 1h;
   std::vector<PeerId> peers_ = {0, 1, 2};
   size_t last_resorts_ = 0;
+  size_t reply_bytes_ = 0;
   bool loses_packets_ = false;
   Bytes reply_;
   std::vector<Sent> sent_;
@@ -454,6 +456,26 @@ TEST_F(HedgedCallerTest, ANewCallerSoonLearnsThatItsNetworkIsSlow) {
   EXPECT_LT(counters_.hedges.value(), 15);
 }
 
+// Most take 1 ms, and one in twenty is six times as large and as slow.
+TEST_F(HedgedCallerTest, ACallIsLateOnlyForItsSize) {
+  for (int i = 1; i <= 2000; ++i) {
+    const int size = i % 20 == 0 ? 6 : 1;
+    reply_bytes_ = size_t{20'000} * size;
+    if (i == 1000) sent_.clear();
+    const size_t first = sent_.size();
+    Start();
+    Wait(size * 1ms);
+    for (size_t next = first; next < sent_.size();) Reply(sent_[next++]);
+    Wait(5ms);
+  }
+  EXPECT_EQ(Destinations(), std::vector<PeerId>(1001, 0));
+  sent_.clear();
+  reply_bytes_ = 20'000;
+  Start();
+  Wait(3ms);
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1));
+}
+
 // A lookup every 10 ms, with 12 ms to spare.
 class ThrottledCallerTest : public HedgedCallerTest {
  protected:
@@ -511,6 +533,21 @@ TEST_F(ThrottledCallerTest, NorDoesThePartThatItThenSendsTooLate) {
   const ShardReplyHeader header{.flags = ShardReplyHeader::kPartial, .router = {.unanswered = 1}};
   reply_ = Bytes::Copy(std::as_bytes(std::span(&header, 1)));
   EXPECT_EQ(HeldBackOf(500, 13ms), 0);
+}
+
+TEST_F(ThrottledCallerTest, BurstsThatMakeAllLateForAThirdOfASecondHoldNothingBack) {
+  int lookups = 0;
+  EXPECT_EQ(HeldBackOf(3000, [&] { return ++lookups % 100 > 66 ? 20ms : 2ms; }), 0);
+}
+
+TEST_F(ThrottledCallerTest, LookupsThatAreTooLargeForTheirDeadlineHoldNoOthersBack) {
+  int lookups = 0;
+  const auto latency = [&] {
+    const int size = ++lookups % 10 < 6 ? 14 : 2;
+    reply_bytes_ = size_t{70'000} * size;
+    return size * 1ms;
+  };
+  EXPECT_EQ(HeldBackOf(3000, latency), 0);
 }
 
 TEST_F(ThrottledCallerTest, OneMissInTenHoldsNothingBack) {

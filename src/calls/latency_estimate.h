@@ -1,31 +1,58 @@
-// How long something has been taking lately.
+// How long calls have been taking lately, by their size.
 #pragma once
 
 #include <algorithm>
-#include <chrono>
+#include <cmath>
+#include <cstddef>
 
 #include "base/clock.h"
 
 namespace sheaf {
 
-// Plain averages at first, so that the initial guess is soon forgotten, and then moving ones.
+// A line, fitted to the samples by least squares. Its averages are plain at first, so that the initial guess
+// is soon forgotten, and then moving ones.
 class LatencyEstimate {
  public:
-  void Add(Duration sample) {
-    weight_ = std::min(weight_ + 1, kMemory);
-    deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / weight_;
-    mean_ += (sample - mean_) / weight_;
+  void Add(size_t bytes, Duration sample) {
+    samples_ = std::min(samples_ + 1, kMemory);
+    const double share = 1.0 / std::min(samples_ + kWeightOfGuess, kMemory);
+    const auto sample_ns = static_cast<double>(sample.count());
+    mean_bytes_ += (static_cast<double>(bytes) - mean_bytes_) / samples_;
+    const double more_bytes = static_cast<double>(bytes) - mean_bytes_;
+    deviation_ns_ += share * (std::abs(sample_ns - ExpectedNs(bytes)) - deviation_ns_);
+    mean_ns_ += share * (sample_ns - mean_ns_);
+    variance_ += share * ((more_bytes * more_bytes) - variance_);
+    covariance_ += share * ((more_bytes * (sample_ns - mean_ns_)) - covariance_);
+    // Calls that hardly differ in size say nothing of the slope.
+    const double doubt = 1 + (mean_bytes_ * mean_bytes_ / 16);
+    ns_per_byte_ = std::max(0.0, (covariance_ + (doubt * kGuessedNsPerByte)) / (variance_ + doubt));
   }
 
-  Duration mean() const { return mean_; }
-  Duration deviation() const { return deviation_; }
+  Duration MeanOf(size_t bytes) const { return ToDuration(ExpectedNs(bytes)); }
+  // A small call meets the same queues as the others.
+  Duration DeviationOf(size_t bytes) const {
+    return ToDuration(deviation_ns_ * std::max(1.0, ExpectedNs(bytes) / (mean_ns_ + 1)));
+  }
+  // How much longer it takes than a call of the usual size.
+  Duration ExcessOf(size_t bytes) const { return ToDuration(std::max(0.0, ExpectedNs(bytes) - mean_ns_)); }
 
  private:
   static constexpr int kMemory = 256;  // samples
+  static constexpr int kWeightOfGuess = 8;
+  static constexpr double kGuessedNsPerByte = 4;
 
-  Duration mean_ = 1ms;
-  Duration deviation_ = 500us;
-  int weight_ = 8;
+  static Duration ToDuration(double ns) { return Duration(static_cast<int64_t>(ns)); }
+  double ExpectedNs(size_t bytes) const {
+    return std::max(0.0, mean_ns_ + (ns_per_byte_ * (static_cast<double>(bytes) - mean_bytes_)));
+  }
+
+  int samples_ = 0;
+  double mean_ns_ = 1e6;
+  double deviation_ns_ = 5e5;  // from the line
+  double mean_bytes_ = 0;
+  double variance_ = 0;  // of the sizes
+  double covariance_ = 0;
+  double ns_per_byte_ = kGuessedNsPerByte;
 };
 
 }  // namespace sheaf

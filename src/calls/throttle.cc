@@ -10,7 +10,8 @@ namespace {
 // The figures behind these are in journal/read-policy.md.
 constexpr int kStrikesToEngage = 3;
 constexpr int kMostStrikes = 8;
-constexpr Duration kLeastStrikeTime = 100ms;  // a peer that wakes gives all its late answers at once
+constexpr Duration kLeastTimeLate = 400ms;      // beyond what a burst or a stall leaves behind
+constexpr Duration kMostTimePerStrike = 100ms;  // a peer that wakes gives all its late answers at once
 // A quiet reader acts on an answer only at its next lookup. Unpadded, a fleet of them would swing together.
 constexpr Duration kPadding = 30ms;
 // A longer queue gains nothing, and the news of it would come too late to steer by.
@@ -34,15 +35,35 @@ constexpr int kLevelPerSwing = 10;
 
 }  // namespace
 
+void Throttle::OnAnswered(Duration latency, Duration allowed, Time now) {
+  if (engaged_) {
+    needed_ += (latency - needed_) / kRecentMemory;
+    Steer(latency, allowed, now);
+  } else if (strikes_ > 0) {
+    strikes_ = ShowsAQueue(latency, allowed) ? strikes_ - 1 : strikes_ / 2;
+  } else {
+    // A plain mean at first. Then it rises slowly, so that a growing queue does not pass for the usual.
+    usual_weight_ = std::min(usual_weight_ + 1, kUsualMemory);
+    const Duration most = usual_weight_ == 1 ? latency : (2 * usual_) + 1ms;
+    usual_ += (std::min(latency, most) - usual_) / usual_weight_;
+  }
+}
+
+bool Throttle::ShowsAQueue(Duration latency, Duration allowed) const {
+  return Seconds(latency) >
+         std::max(kNoQueue * Seconds(std::min(allowed, kLongestQueue)), kNoQueueOverUsual * Seconds(usual_));
+}
+
 void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
   if (!engaged_) {
-    if (strikes_ == 0) first_strike_ = now;
+    const Duration since_last = now - std::exchange(late_at_, now);
+    late_for_ = strikes_ == 0 ? 0ns : late_for_ + std::min(since_last, kMostTimePerStrike);
     strikes_ = std::min(strikes_ + 1, kMostStrikes);
-    if (strikes_ < kStrikesToEngage || now - first_strike_ < kLeastStrikeTime) return;
+    if (strikes_ < kStrikesToEngage || late_for_ < kLeastTimeLate) return;
     engaged_ = true;
     strikes_ = 0;
     window_s_ = Seconds(kPadding + std::min(allowed, kLongestQueue)) / 2;
-    steered_at_ = queued_at_ = now;
+    steered_at_ = queued_at_ = held_at_ = now;
     recent_ = std::max(latency, std::min(allowed, kLongestQueue));
     needed_ = std::min(latency, allowed);
   }
@@ -57,8 +78,7 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   latency_ = latency;
   const double period_s = Seconds(kPadding + latency);
   recent_ += (latency - recent_) / kRecentMemory;
-  const double queued_above_s = std::max(kNoQueue * Seconds(allowed), kNoQueueOverUsual * Seconds(usual_));
-  if (Seconds(std::min(latency, recent_)) > queued_above_s) queued_at_ = now;
+  if (ShowsAQueue(std::min(latency, recent_), allowed)) queued_at_ = now;
   const double target_s = std::clamp(kTargetOverUsual * Seconds(usual_), kTarget * Seconds(allowed),
                                      kHighestTarget * Seconds(allowed));
   LearnIfLevel(target_s, now);
@@ -80,7 +100,7 @@ void Throttle::LearnIfLevel(double target_s, Time now) {
 }
 
 void Throttle::EndIfDue(Time now) {
-  engaged_ = now - late_at_ < allowed_ + kLongestHold && now - queued_at_ < 3 * kRecoveryTime;
+  engaged_ = now - late_at_ < allowed_ + kLongestHold && now - held_at_ < 2 * kRecoveryTime;
 }
 
 bool Throttle::SeesOverload(Time now) const { return engaged_ && now - late_at_ < kLongestQueue; }
@@ -90,6 +110,7 @@ bool Throttle::TakeTurn(Time now) {
   const double recovered = std::pow(Seconds(now - queued_at_) / Seconds(kRecoveryTime), 4);
   const double share = (window_s_ + (recovered * Seconds(kPadding))) / Seconds(kPadding + latency_);
   EndIfDue(now);
+  if (share < 1) held_at_ = now;
   credit_ += engaged_ ? std::clamp(share, kLeastShare, 1.0) : 1;
   if (credit_ < 1) return false;
   credit_ -= 1;

@@ -10,9 +10,10 @@ namespace sheaf {
 // Shard nodes cannot shed whole lookups: each would drop calls of different ones, and nearly all would fail.
 // Nor do they see a queue that is in the network. So under overload each reader sends only a share.
 //
-// It begins when most lookups are answered, but too late. Silence is no such sign, so a dead shard never
-// starts it. The share is then a window over the latency, as TCP's rate is: it falls at once when queues
-// grow, while the window moves slowly until they leave time to spare. It ends once they have gone.
+// It begins when most lookups are answered too late, and that goes on for longer than a burst or a stall
+// explains. Silence is no such sign, so a dead shard never starts it. The share is then a window over the
+// latency, as TCP's rate is: it falls at once when queues grow, while the window moves slowly until they
+// leave time to spare. It ends once it has let everything through for a while.
 class Throttle {
  public:
   // A lookup with far more time than the last late one had, and than replies or else whole lookups have
@@ -26,19 +27,7 @@ class Throttle {
   bool SeesOverload(Time now) const;
 
   // One of these for each batch that was answered. It had the time `allowed`.
-  void OnAnswered(Duration latency, Duration allowed, Time now) {
-    if (engaged_) {
-      needed_ += (latency - needed_) / kRecentMemory;
-      Steer(latency, allowed, now);
-    } else if (strikes_ > 0) {
-      --strikes_;
-    } else {
-      // A plain mean at first. Then it rises slowly, so that a growing queue does not pass for the usual.
-      usual_weight_ = std::min(usual_weight_ + 1, kUsualMemory);
-      const Duration most = usual_weight_ == 1 ? latency : (2 * usual_) + 1ms;
-      usual_ += (std::min(latency, most) - usual_) / usual_weight_;
-    }
-  }
+  void OnAnswered(Duration latency, Duration allowed, Time now);
   void OnTooLate(Duration latency, Duration allowed, Time now);
   // For overload. That comes quickly, so it says nothing new of the latency.
   void OnRefused(Duration allowed, Time now) { OnTooLate(engaged_ ? latency_ : 0ns, allowed, now); }
@@ -48,14 +37,15 @@ class Throttle {
   static constexpr int kRecentMemory = 8;   // answers
   static constexpr int kUsualMemory = 128;  // answers
 
+  bool ShowsAQueue(Duration latency, Duration allowed) const;
   bool TakeTurn(Time now);
   void LearnIfLevel(double target_s, Time now);
   void EndIfDue(Time now);
   void Steer(Duration latency, Duration allowed, Time now);
 
   bool engaged_ = false;
-  int strikes_ = 0;  // late answers, less timely ones
-  Time first_strike_;
+  int strikes_ = 0;      // late answers, less timely ones
+  Duration late_for_{};  // while there have been strikes
   double window_s_ = 0;
   Duration latency_{};  // the last
   Duration recent_{};   // a mean of the last few
@@ -68,6 +58,7 @@ class Throttle {
   Duration level_{};    // `recent_` has been close to this, and above the target, since `level_since_`
   Time level_since_;
   Time steered_at_;
+  Time held_at_;    // when the share was last less than all
   Time queued_at_;  // when an answer last showed a queue
 };
 

@@ -40,8 +40,8 @@ TEST(Throttle, LateRepliesHoldBackPatientLookupsOnlyIfTheseAreSlowToo) {
   }
 }
 
-// Lookups take 6 to 9 ms of their 12 on this network, and one stall makes them all late for 200 ms.
-TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkIsSlow) {
+// Lookups take 6 to 9 ms of their 12 on this network, and an overload makes them all late for 600 ms.
+TEST(Throttle, ItEndsSoonAfterAnOverloadAlthoughTheNetworkIsSlow) {
   Throttle throttle;
   Time now = Time() + 1h;
   const auto held_back_of = [&](int lookups) {
@@ -51,12 +51,12 @@ TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkIsSlow) {
     return held_back;
   };
   ASSERT_EQ(held_back_of(1000), 0);
-  for (int i = 0; i < 20; ++i, now += 10ms) throttle.OnTooLate(20ms, 12ms, now);
+  for (int i = 0; i < 60; ++i, now += 10ms) throttle.OnTooLate(20ms, 12ms, now);
   EXPECT_GT(held_back_of(100), 0);
   EXPECT_EQ(held_back_of(1000), 0);
 }
 
-TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkHasOnlyJustBecomeSlow) {
+TEST(Throttle, ItEndsSoonAfterAnOverloadAlthoughTheNetworkHasOnlyJustBecomeSlow) {
   Throttle throttle;
   Time now = Time() + 1h;
   const auto held_back_of = [&](int lookups, Duration latency) {
@@ -66,14 +66,14 @@ TEST(Throttle, ItEndsSoonAfterAStallAlthoughTheNetworkHasOnlyJustBecomeSlow) {
     return held_back;
   };
   ASSERT_EQ(held_back_of(150, 1ms) + held_back_of(200, 66ms), 0);
-  for (int i = 0; i < 15; ++i, now += 20ms) throttle.OnTooLate(200ms, 100ms, now);
+  for (int i = 0; i < 35; ++i, now += 20ms) throttle.OnTooLate(200ms, 100ms, now);
   EXPECT_GT(held_back_of(300, 66ms), 0);
   EXPECT_EQ(held_back_of(1000, 66ms), 0);
 }
 
-// Its lookups take 8 of their 12 ms on an idle cluster, and one in eight is late. A stall comes in its first
-// second.
-TEST(Throttle, ANewReaderOnASlowNetworkStopsHoldingBackAfterAStall) {
+// Its lookups take 8 of their 12 ms on an idle cluster, and one in eight is late. An overload comes in its
+// first second.
+TEST(Throttle, ANewReaderOnASlowNetworkStopsHoldingBackAfterAnOverload) {
   Throttle throttle;
   Time now = Time() + 1h;
   const auto refused_of = [&](int lookups, int late_one_in) {
@@ -90,9 +90,30 @@ TEST(Throttle, ANewReaderOnASlowNetworkStopsHoldingBackAfterAStall) {
     return refused;
   };
   EXPECT_EQ(refused_of(40, 8), 0);
-  EXPECT_GT(refused_of(30, 1), 0);
+  EXPECT_GT(refused_of(60, 1), 0);
   refused_of(500, 8);
   EXPECT_EQ(refused_of(3000, 8), 0);
+}
+
+// Lookups still take 5 ms afterwards, where they took 1 ms before.
+TEST(Throttle, AStallLongAfterAnOverloadHoldsNothingBack) {
+  Throttle throttle;
+  Time now = Time() + 1h;
+  const auto held_back_of = [&](int lookups, Duration latency) {
+    int held_back = 0;
+    for (int i = 0; i < lookups; ++i) {
+      if (!throttle.Admits(12ms, now += 10ms)) {
+        ++held_back;
+      } else {
+        latency > 12ms ? throttle.OnTooLate(latency, 12ms, now) : throttle.OnAnswered(latency, 12ms, now);
+      }
+    }
+    return held_back;
+  };
+  ASSERT_EQ(held_back_of(200, 1ms), 0);
+  ASSERT_GT(held_back_of(100, 20ms), 0);
+  held_back_of(500, 5ms);
+  EXPECT_EQ(held_back_of(20, 90ms), 0);
 }
 
 }  // namespace
