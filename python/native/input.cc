@@ -24,6 +24,7 @@
 #include "input/not_data.h"
 #include "input/part_names.h"
 #include "input/partial_paths.h"
+#include "input/quantised.h"
 #include "input/recorded_sums.h"
 #include "input/seal.h"
 #include "input/source_survey.h"
@@ -269,6 +270,9 @@ void BindInput(nb::module_& module) {
   });
   module.def("check_no_other_rank_has", CheckOtherRanks);
   module.def("check_sums", CheckSums);
+  module.def("packed_dim", [](uint8_t type, uint64_t row_bytes) {
+    return ValueOrRaise(PackedShape(ElementType{type}, row_bytes)).dim;
+  });
   module.def("seal", Seal);
   module.def("could_number_part", [](const Path& name) { return CouldNumberPart(name.native()); });
   module.def("totals_in", TotalsIn);

@@ -17,6 +17,7 @@ static_assert(NPY_ABI_VERSION >= 0x02000000,
 namespace sheaf::python {
 
 // In the order of ElementType. NumPy has no bfloat16, so int16 stands for it.
-inline constexpr std::array<int, 5> kNumpyTypes = {NPY_FLOAT32, NPY_FLOAT16, NPY_INT16, NPY_INT8, NPY_UINT8};
+inline constexpr std::array<int, 7> kNumpyTypes = {NPY_FLOAT32, NPY_FLOAT16, NPY_INT16, NPY_INT8,
+                                                   NPY_UINT8,   NPY_UINT8,   NPY_UINT8};
 
 }  // namespace sheaf::python

@@ -26,6 +26,17 @@ nb::object View(nb::handle owner, const std::byte* data, std::span<const npy_int
   return PyArray_ISALIGNED(array) ? view : Checked(PyArray_NewCopy(array, NPY_CORDER));
 }
 
+// NumPy has no row-wise types, so an array of uint8 stands for one that has rows of its width.
+std::vector<Destination> WithPackedRows(std::span<const Destination> out,
+                                        std::span<const TableShape> shapes) {
+  std::vector typed(out.begin(), out.end());
+  for (size_t i = 0; i < typed.size(); ++i) {
+    const TableShape bytes{static_cast<uint32_t>(shapes[i].row_bytes()), ElementType::kUint8};
+    if (IsRowwise(shapes[i].type) && typed[i].shape == bytes) typed[i].shape = shapes[i];
+  }
+  return typed;
+}
+
 // `self[table]`: the entry of the dict `self._by_name`, or else `self._find(table)`. On another thread than
 // `self._thread`, it first calls `self._adopt()`.
 PyObject* Subscript(PyObject* self, PyObject* table) {
@@ -80,7 +91,7 @@ Status Reply::Copy(const Request& request, const Answer& answer, std::span<const
   Buffer copy(row_bytes + request.ids.size());
   const std::span statuses(copy.as<RowStatus>(row_bytes), request.ids.size());
   SHEAF_TRY(out.empty() ? answer.CopyTo(copy.span().first(row_bytes), statuses)
-                        : answer.ScatterTo(out, statuses));
+                        : answer.ScatterTo(WithPackedRows(out, answer.shapes()), statuses));
   data_ = std::move(copy).Freeze();
   return {};
 }
@@ -111,8 +122,19 @@ Status Reply::Pool(const Query& query, const Answer& answer) {
 nb::object Reply::Rows(nb::handle_t<Reply> self, size_t feature) {
   const Reply& reply = *nb::inst_ptr<Reply>(self);
   const Feature& at = reply.features_.at(feature);
-  return View(self, reply.data_.data() + at.rows_at, std::array<npy_intp, 2>{at.rows, at.shape.dim},
+  return View(self, reply.data_.data() + at.rows_at,
+              std::array<npy_intp, 2>{at.rows, static_cast<npy_intp>(at.shape.columns())},
               kNumpyTypes.at(static_cast<size_t>(at.shape.type)));
+}
+
+nb::object Reply::Dequantized(size_t feature, const python::Rows& rows) const {
+  const Feature& at = features_.at(feature);
+  const std::array<npy_intp, 2> shape{at.rows, at.shape.dim};
+  nb::object values = Checked(PyArray_SimpleNew(2, shape.data(), NPY_FLOAT32));
+  auto* floats = static_cast<float*>(PyArray_DATA(reinterpret_cast<PyArrayObject*>(values.ptr())));
+  RaiseIfFailed(Dequantize(at.shape, std::as_bytes(std::span(rows.data(), rows.size())),
+                           {floats, size_t{at.rows} * at.shape.dim}));
+  return values;
 }
 
 nb::object Reply::Statuses(nb::handle_t<Reply> self, size_t feature) {
@@ -144,6 +166,7 @@ void Reply::Bind(nb::module_& module) {
       .def_ro("complete", &Reply::complete_)
       .def_ro("in_doubt", &Reply::in_doubt_)
       .def("rows", Rows)
+      .def("dequantized", &Reply::Dequantized)
       .def("statuses", Statuses)
       .def("row_statuses", RowStatuses)
       .def("rows_by_name", RowsByName)

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "bindings.h"
+#include "long_calls.h"
 #include "query.h"
 #include "sheaf/client.h"
 
@@ -38,6 +39,7 @@ class Reply {
 
   // These make views that keep `self` alive. NumPy has no bfloat16, so those rows are given as int16.
   static nb::object Rows(nb::handle_t<Reply> self, size_t feature);
+  nb::object Dequantized(size_t feature, const python::Rows& rows) const;
   static nb::object Statuses(nb::handle_t<Reply> self, size_t feature);
   static nb::object RowStatuses(nb::handle_t<Reply> self, size_t feature);
   // Every feature's rows under its name; empty if a name repeats or a table is bfloat16.

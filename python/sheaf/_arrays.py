@@ -9,11 +9,15 @@ import numpy as np
 from numpy.ma import is_masked
 from numpy.typing import NDArray
 
+from sheaf import _native
 from sheaf.errors import InvalidArgumentError
 
 # In the order of the C++ ElementType.
-ElementType: TypeAlias = Literal["float32", "float16", "bfloat16", "int8", "uint8"]
+ElementType: TypeAlias = Literal[
+    "float32", "float16", "bfloat16", "int8", "uint8", "int8_rowwise", "int4_rowwise"
+]
 ELEMENT_TYPES: tuple[ElementType, ...] = get_args(ElementType)
+ROWWISE_TYPES = ELEMENT_TYPES[-2:]
 
 # A NumPy array or a PyTorch tensor. IDs may also be a sequence of Python integers.
 ArrayLike: TypeAlias = Any
@@ -111,8 +115,12 @@ def check_matrix(vectors: ArrayLike) -> None:
         return
     if hasattr(vectors, "full_tensor"):
         raise InvalidArgumentError("the tensor is distributed: let each rank write its own rows to a Draft")
-    if vectors.is_quantized or vectors.is_meta or str(vectors.layout) != "torch.strided":
-        raise InvalidArgumentError("the tensor is sparse, quantized or has no data: make a plain one first")
+    if vectors.is_quantized:
+        raise InvalidArgumentError(
+            "the tensor is quantized: publish its checkpoint, or packed rows with dtype="
+        )
+    if vectors.is_meta or str(vectors.layout) != "torch.strided":
+        raise InvalidArgumentError("the tensor is sparse or has no data: make a plain one first")
 
 
 def as_destination(matrix: ArrayLike) -> tuple[NDArray[Any], int]:
@@ -160,10 +168,20 @@ def _check_plain(vectors: ArrayLike) -> None:
         )
 
 
+def packed_dim(declared: ElementType, found: str, columns: int) -> int:
+    """The dimension of a row-wise type whose rows are `columns` values of the type `found`."""
+    if found != "uint8":
+        raise InvalidArgumentError(
+            f"the vectors are {found}, but packed rows of {declared} are uint8; Sheaf never converts values"
+        )
+    return _native.packed_dim(element_type_number(declared), columns)
+
+
 def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[np.uint8], int, ElementType]:
     """The bytes of a matrix, little-endian and row by row, with its dimension and element type.
 
-    `declared` names the type of raw bits: 2-byte integers or voids that hold bfloat16 or float16.
+    `declared` names the type of raw bits: 2-byte integers or voids that hold bfloat16 or float16, or uint8
+    that holds packed rows.
     """
     if _is_tensor(vectors):
         import torch
@@ -180,6 +198,9 @@ def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[n
     if array.ndim != 2:
         raise InvalidArgumentError(f"vectors must have the shape [rows, dim], not {array.shape}")
 
+    if declared in ROWWISE_TYPES:
+        dim = packed_dim(declared, found, array.shape[1])
+        return np.ascontiguousarray(array).view(np.uint8), dim, declared
     raw = found in ("int16", "uint16", "void16")
     if raw and declared in ("bfloat16", "float16"):
         found = declared
@@ -191,4 +212,4 @@ def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[n
                 array = array.byteswap()
             return np.ascontiguousarray(array).view(np.uint8), array.shape[1], element_type
     hint = "pass dtype='bfloat16' if that is what they hold" if raw else "convert them yourself first"
-    raise InvalidArgumentError(f"vectors must be {', '.join(ELEMENT_TYPES)}, not {found}: {hint}")
+    raise InvalidArgumentError(f"vectors must be {', '.join(ELEMENT_TYPES[:-2])}, not {found}: {hint}")

@@ -5,7 +5,15 @@ from collections.abc import Callable, Iterable, Mapping
 from typing import TypeAlias, TypeVar, Unpack
 
 from sheaf import _native
-from sheaf._arrays import ArrayLike, ElementType, as_ids, element_type_number
+from sheaf._arrays import (
+    ROWWISE_TYPES,
+    ArrayLike,
+    ElementType,
+    about,
+    as_ids,
+    element_type_number,
+    packed_dim,
+)
 from sheaf._progress import ProgressMeter
 from sheaf._sources import Arrays, NoRows, Source
 from sheaf.errors import InvalidArgumentError
@@ -100,7 +108,7 @@ def open_input(
     if deleted and not delta:
         raise InvalidArgumentError("only a delta can delete rows: pass delta=True")
     opened = _native.Input(delta, drop)
-    types = _declared_types(tables, dtype)
+    types = declared_types(tables, dtype)
     sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
     dated = []
     for name, table in tables.items():
@@ -119,18 +127,22 @@ def open_input(
         Arrays.check_files(gone, opened)
         ids = as_ids(gone, name)
         shape = source.dim, element_type_number(source.dtype)
+        if (declared := types.get(name)) in ROWWISE_TYPES and declared != source.dtype and source.dim:
+            with about(source.origin):
+                shape = packed_dim(declared, source.dtype, source.dim), element_type_number(declared)
         opened.add_table(name, source.origin, *shape, source.rows, source.numbered, source, ids, source.files)
     return opened
 
 
-def _declared_types(
+def declared_types(
     tables: Mapping[str, Table], dtype: ElementType | Mapping[str, ElementType] | None
 ) -> Mapping[str, ElementType]:
     if dtype is None:
         return {}
     arrays = {name: table for name, table in tables.items() if not isinstance(table, ParquetTable)}
     if isinstance(dtype, Mapping):
-        if unknown := dtype.keys() - arrays.keys():
+        packed = {name for name in tables if dtype.get(name) in ROWWISE_TYPES}
+        if unknown := dtype.keys() - arrays.keys() - packed:
             raise InvalidArgumentError(f"dtype names {min(unknown)!r}, which is not among the arrays")
         return dtype
     # Whoever holds one table's bfloat16 values as such, or as voids, may mean another's integers as integers.
@@ -140,7 +152,7 @@ def _declared_types(
             f"table {integers[0]!r} holds integers, unlike the others: "
             f"name the tables that hold {dtype}, as in dtype={{NAME: {dtype!r}}}"
         )
-    return dict.fromkeys(arrays, dtype)
+    return dict.fromkeys(tables if dtype in ROWWISE_TYPES else arrays, dtype)
 
 
 class _Call:

@@ -30,7 +30,8 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
 
     Rows are in request order, and zero unless found. The arrays are views of one buffer, which is the
     caller's to keep or change, or of the lookup's `out`. Wherever a table's name is taken, so is its
-    position in the request. The rows of a bfloat16 table need the package ml_dtypes.
+    position in the request. The rows of a bfloat16 table need the package ml_dtypes, and those of a row-wise
+    type are their bytes.
     """
 
     __slots__ = ("_by_name", "_by_position", "_positions", "_reply", "_tables", "_thread")
@@ -80,6 +81,12 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
             return torch.from_numpy(self._by_name[table])
         tensor = torch.from_numpy(self._bits(table))
         return tensor.view(torch.bfloat16) if self.dtype(table) == "bfloat16" else tensor
+
+    def dequantized(self, table: str | int) -> NDArray[np.float32]:
+        """A new float32 array of `[ids, dim]`, with the values of rows of any element type."""
+        refuse_tracing()
+        rows = np.ascontiguousarray(self._bits(table)).view(np.uint8)
+        return self._reply.dequantized(self._position(table), rows)
 
     def status(self, table: str | int) -> NDArray[np.uint8]:
         """The RowStatus of each of the table's IDs."""

@@ -129,7 +129,7 @@ class PartWriter:
         """Writes `vectors[i]` as the row of `ids[i]`. Blocks while the nodes are behind.
 
         The vectors must already have the table's element type. `dtype` says that 2-byte integers hold the
-        bits of bfloat16 or float16 values.
+        bits of bfloat16 or float16 values, or that uint8 holds packed rows of a row-wise type.
         """
         with self._reading(ids, vectors):
             plain_ids = as_ids(ids)

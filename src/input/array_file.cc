@@ -11,6 +11,7 @@
 #include "input/npy.h"
 #include "input/npz.h"
 #include "input/part_names.h"
+#include "input/quantised.h"
 #include "input/safetensors.h"
 #include "input/torch_archive.h"
 
@@ -55,12 +56,17 @@ Result<TensorFile> DescribeSafetensors(InputFile& file) {
   SHEAF_ASSIGN(SafetensorsHeader header, ParseSafetensorsHeader(start, file_bytes));
   TensorFile described{.notes = std::move(header.notes)};
   const bool exported = HasExportMark(start);
+  std::optional<ElementType> stated_type;
+  if (const auto note = described.notes.extract(kRowwiseNote)) {
+    SHEAF_ASSIGN(stated_type, ParseElementType(note.mapped()));
+  }
   for (auto& [name, layout] : header.tensors) {
     described.arrays.push_back({.path = file.path(),
                                 .tensor = name,
                                 .layout = std::move(layout),
                                 .stamp = file.stamp(),
-                                .exported = exported});
+                                .exported = exported,
+                                .stated_type = stated_type});
   }
   return described;
 }
@@ -131,13 +137,19 @@ Result<std::vector<ArrayFile>> DescribeArchive(const ArrayPiece& piece, const st
   };
   Result<std::vector<ArrayFile>> arrays = ParseTorchArchive(piece.bytes, read, name);
   if (!arrays.ok()) return arrays.status().Within(piece.path.string());
-  for (ArrayFile& array : *arrays) {
+  const auto place = [&](ArrayFile& array) {
     array.path = piece.path;
     array.stamp = piece.stamp;
     array.layout.offset += piece.begin;
-    if (!array.layout.crc) continue;
+    if (!array.layout.crc) return;
     array.layout.crc->begin += piece.begin;
     array.layout.crc->end += piece.begin;
+  };
+  for (ArrayFile& array : *arrays) {
+    place(array);
+    if (!array.scaling) continue;
+    place(array.scaling->scales);
+    place(array.scaling->biases);
   }
   return arrays;
 }
@@ -228,7 +240,8 @@ Status ArrayReader::OpenPiecesAt(uint64_t row) {
       return found.shape.size() == whole.shape.size() && found.rows() == place.rows &&
              found.columns() == place.columns && found.scalar.Name() == whole.scalar.Name();
     };
-    if (inside.size() != 1 || !fits(inside[0].layout) || !inside[0].objection.empty()) {
+    if (inside.size() != 1 || !fits(inside[0].layout) || !inside[0].objection.empty() ||
+        inside[0].stated_type) {
       return Error(Code::kInvalidArgument, place.path, " does not have the piece of '", array_->tensor,
                    "' that ", array_->path, " places there; are they of one checkpoint?");
     }

@@ -17,6 +17,7 @@
 #include "base/status.h"
 #include "input/array.h"
 #include "input/file_watch.h"
+#include "sheaf/table.h"
 
 namespace sheaf {
 
@@ -32,6 +33,8 @@ struct ArrayPiece {
   uint64_t columns = 0;
 };
 
+struct RowScaling;
+
 struct ArrayFile {
   std::filesystem::path path;
   std::string tensor;  // Its name inside a file of several arrays; otherwise empty.
@@ -45,6 +48,8 @@ struct ArrayFile {
   bool indexed = false;     // An index places it in its file.
   // If set, the elements are in these, sorted by row, and `layout` has only their type and the whole shape.
   std::optional<std::vector<ArrayPiece>> pieces;
+  std::optional<ElementType> stated_type;  // The row-wise type that its file gives it.
+  std::shared_ptr<RowScaling> scaling;     // If set, it has only the codes of its rows (quantised.h).
 
   // For messages: the path, and the tensor if there is one.
   std::string Name() const;

@@ -9,6 +9,7 @@
 #include "input/distributed_checkpoint.h"
 #include "input/not_data.h"
 #include "input/part_names.h"
+#include "input/quantised.h"
 #include "input/tensor_tables.h"
 #include "input/words.h"
 
@@ -186,6 +187,7 @@ Result<Checkpoint> ReadCheckpoint(std::span<const fs::path> files, const std::se
         "folder with its index, or consolidate the checkpoint first";
   }
   AddNotes(notes, checkpoint);
+  JoinTorchRecScales(checkpoint.arrays, skip);
   return checkpoint;
 }
 

@@ -17,6 +17,9 @@ inline constexpr std::string_view kExportMetadata = "sheaf-metadata.json";
 // Starts the padding of each array's header, so that any one file of a partial copy asks for the list. To
 // other readers of .npy and safetensors it is only blank space.
 inline constexpr std::string_view kExportMark = " \t \t\t \t\t\t ";
+// A note in a safetensors header, with the row-wise type of the file's matrices of bytes. A release without
+// those types refuses a note that speaks of scales, and so does not take the rows for uint8.
+inline constexpr const char* kRowwiseNote = "sheaf_row_scales";
 
 inline bool HasExportMark(std::string_view header) {
   return header.find(kExportMark) != std::string_view::npos;

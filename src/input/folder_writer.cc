@@ -24,6 +24,7 @@ constexpr size_t kDataAlignment = 64;
 struct TypeNames {
   std::string_view npy;  // Empty if NumPy has no such type.
   std::string_view safetensors;
+  std::string_view rowwise;
 };
 
 TypeNames NamesOf(ElementType type) {
@@ -36,9 +37,10 @@ TypeNames NamesOf(ElementType type) {
       return {"", "BF16"};
     case ElementType::kInt8:
       return {"|i1", "I8"};
-    case ElementType::kUint8:
     case ElementType::kInt8Rowwise:
     case ElementType::kInt4Rowwise:
+      return {"", "U8", ElementTypeName(type)};
+    case ElementType::kUint8:
       break;
   }
   return {"|u1", "U8"};
@@ -105,6 +107,7 @@ class ArrayWriter {
     nlohmann::json header;
     header[Cat(prefix, array.role)] = {
         {"dtype", array.type.safetensors}, {"shape", array.shape}, {"data_offsets", {0, array.bytes}}};
+    if (!array.type.rowwise.empty()) header["__metadata__"][kRowwiseNote] = array.type.rowwise;
     return Header<uint64_t>("", header.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), "");
   }
 

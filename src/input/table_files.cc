@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "input/quantised.h"
+
 namespace sheaf {
 namespace {
 
@@ -45,6 +47,9 @@ Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<Elemen
   const Scalar& scalar = vectors.layout.scalar;
   if (const std::optional<ElementType> stored = StoredType(scalar)) return *stored;
   const bool raw_bits = NeedsDeclaration(scalar);
+  if (raw_bits && declared && IsRowwise(*declared))
+    return Error(Code::kInvalidArgument, vectors.Name(), " holds ", scalar.Name(),
+                 ", but packed rows are uint8");
   if (raw_bits && declared && ElementBytes(*declared) == scalar.bytes) return *declared;
   if (raw_bits && declared) {
     return Error(Code::kInvalidArgument, vectors.Name(), " holds ", scalar.Name(),
@@ -86,9 +91,10 @@ size_t ChunkRows(size_t row_bytes, const ArrayFile& file, size_t chunk_bytes) {
   return std::max<size_t>(1, std::min({wanted, kMaxChunkBytes / row_bytes, vectors.rows()}));
 }
 
-Status VisitPart(size_t row_bytes, const PartFiles& part, uint64_t first_row, size_t chunk_bytes,
+Status VisitPart(TableShape shape, const PartFiles& part, uint64_t first_row, size_t chunk_bytes,
                  const RowVisitor& visit) {
-  SHEAF_ASSIGN(ArrayReader vector_reader, ArrayReader::Open(*part.vectors));
+  const size_t row_bytes = shape.row_bytes();
+  SHEAF_ASSIGN(VectorReader vector_reader, VectorReader::Open(*part.vectors, shape));
   std::optional<ArrayReader> id_reader;
   if (part.ids) {
     SHEAF_ASSIGN(id_reader, ArrayReader::Open(*part.ids));
@@ -129,13 +135,13 @@ Status VisitLists(const std::vector<PartFiles>& parts, ArrayRole role, const IdV
 class FileRows final : public RowSource {
  public:
   FileRows(std::vector<PartFiles> parts, const InputTable& table)
-      : parts_(std::move(parts)), row_bytes_(table.shape.row_bytes()), numbered_(table.numbered) {}
+      : parts_(std::move(parts)), shape_(table.shape), numbered_(table.numbered) {}
 
   Status VisitRows(const RowVisitor& visit, size_t chunk_bytes) const override {
     uint64_t first_row = 0;
     for (const PartFiles& part : parts_) {
       if (!part.vectors) continue;
-      SHEAF_TRY(VisitPart(row_bytes_, part, first_row, chunk_bytes, visit));
+      SHEAF_TRY(VisitPart(shape_, part, first_row, chunk_bytes, visit));
       first_row += part.vectors->layout.rows();
     }
     return {};
@@ -151,7 +157,7 @@ class FileRows final : public RowSource {
 
  private:
   std::vector<PartFiles> parts_;
-  size_t row_bytes_;
+  TableShape shape_;
   bool numbered_;
 };
 
@@ -179,7 +185,9 @@ Result<InputTable> AssembleTable(std::string name, std::vector<PartFiles> parts,
     if (!part.vectors) continue;
     SHEAF_ASSIGN(const ElementType type, TypeOfVectors(*part.vectors, declared));
     SHEAF_TRY(CheckVectors(part));
-    const TableShape shape{.dim = static_cast<uint32_t>(part.vectors->layout.columns()), .type = type};
+    SHEAF_ASSIGN(const std::optional<TableShape> rowwise, RowwiseShape(*part.vectors, declared));
+    const TableShape shape =
+        rowwise.value_or(TableShape{static_cast<uint32_t>(part.vectors->layout.columns()), type});
     if (first == nullptr) {
       first = &part;
       table.shape = shape;

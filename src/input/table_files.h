@@ -27,8 +27,8 @@ bool NeedsDeclaration(const Scalar& scalar);
 
 // Checks that the parts make one table: either every part with vectors has IDs, or none has and rows are
 // numbered from 0 through all the parts. `declared` names the element type of vectors whose file does not
-// (2-byte voids, or 16-bit integers standing in for 16-bit floats); it never overrides a type that Sheaf
-// stores.
+// (2-byte voids, or 16-bit integers standing in for 16-bit floats), and says that uint8 is of a
+// row-wise type. It overrides no other type that Sheaf stores.
 Result<InputTable> AssembleTable(std::string name, std::vector<PartFiles> parts,
                                  std::optional<ElementType> declared);
 

@@ -13,6 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kTorchRecPrefix = "embedding_bags.";
+constexpr std::string_view kPackedWeight = "._packed_params._packed_weight";
 
 bool HasRole(const Tensor& tensor, ArrayRole role) { return tensor.name.role == role; }
 
@@ -77,6 +78,7 @@ TensorName ParseTensorName(const ArrayFile& tensor) {
   const std::string_view last = table.substr(dot + 1);
   std::optional<ArrayRole> role = RoleNamed(last == "weight_id" ? "ids" : last);
   if ((role || last == "weight") && dot != std::string_view::npos) table = table.substr(0, dot);
+  if (table.ends_with(kPackedWeight)) table.remove_suffix(kPackedWeight.size());
   if (!role && tensor.layout.shape.size() == 2) role = &PartFiles::vectors;
   const std::string_view module = table;
   if (const size_t at = table.rfind(kTorchRecPrefix); at != std::string_view::npos && !tensor.exported) {

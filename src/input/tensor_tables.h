@@ -30,7 +30,7 @@ struct TensorName {
 
 // "user.ids", "user.deleted", and for vectors "user.vectors", "user.weight" or any matrix called "user".
 // TorchRec's "sparse.ebc.embedding_bags.user.weight" is table "user" too, and its "weight_id" the IDs.
-// The names in an export are kept whole.
+// So is a quantised module's "user._packed_params._packed_weight". The names in an export are kept whole.
 TensorName ParseTensorName(const ArrayFile& tensor);
 
 struct Tensor {

@@ -9,6 +9,7 @@
 
 #include "input/not_data.h"
 #include "input/pickle.h"
+#include "input/quantised.h"
 #include "input/words.h"
 
 namespace sheaf {
@@ -75,6 +76,20 @@ std::optional<PickledTensor> AsTensor(const Pickled& value) {
   return PickledTensor{.arguments = wrapped ? &call.Item(2) : &call,
                        .has_dtype = function.text.ends_with('3'),
                        .attributes = wrapped || is_parameter ? &value.Item(3) : nullptr};
+}
+
+// It is rebuilt from (storage, offset, shape, strides, (scheme, scales, zero points, axis), ...).
+bool IsQuantised(const Pickled& value) { return value.Called() == "_rebuild_qtensor"; }
+
+// The bytes inside TorchRec's wrapper of 4-bit codes.
+std::optional<PickledTensor> InsideUInt4Tensor(const Pickled& value) {
+  if (value.Called() != "_rebuild_from_type_v2" || !IsNameIn(value.Item(1), "torchrec.") ||
+      value.Item(1).text != "UInt4Tensor")
+    return std::nullopt;
+  for (const auto& [key, attribute] : value.Item(3).entries) {
+    if (key != nullptr && key->text == "elem") return AsTensor(*attribute);
+  }
+  return std::nullopt;
 }
 
 // A DTensor or a ShardedTensor.
@@ -196,7 +211,8 @@ class TorchArchive {
 
   Contents ContentsOf(const Pickled& value, int depth) {
     // What is too deep to tell is left for Add to refuse.
-    if (AsTensor(value) || IsSharded(value) || depth > kMaxDepth || ++steps_ > kMaxSteps)
+    if (AsTensor(value) || IsQuantised(value) || InsideUInt4Tensor(value) || IsSharded(value) ||
+        depth > kMaxDepth || ++steps_ > kMaxSteps)
       return {.tensor = true};
     if (IsPlain(value)) return {.opaque = SaysMoreThanItself("", value), .values = 1};
     const auto [known, is_new] = contents_.emplace(&value, Contents());
@@ -217,9 +233,17 @@ class TorchArchive {
       return Error(Code::kTooLarge,
                    "it holds too much besides tensors; save the model's state_dict() by itself");
     if (const std::optional<PickledTensor> tensor = AsTensor(value)) {
-      SHEAF_TRY(AddTensor(name, *tensor->arguments, tensor->has_dtype).Within(Cat("tensor '", name, "'")));
+      SHEAF_TRY(AddTensor(name, Describe(name, *tensor)));
       return tensor->attributes != nullptr ? AddAttributes(name, *tensor->attributes, depth) : Status();
     }
+    if (IsQuantised(value)) return AddTensor(name, DescribeQuantised(name, value));
+    if (const std::optional<PickledTensor> codes = InsideUInt4Tensor(value)) {
+      Result<ArrayFile> array = Describe(name, *codes);
+      if (array.ok()) array->stated_type = ElementType::kInt4Rowwise;
+      return AddTensor(name, std::move(array));
+    }
+    // A quantised module's tensor says the same.
+    if (value.kind == Kind::kName && name.ends_with("_packed_params.dtype")) return {};
     if (IsSharded(value))
       return AddUnreadable(name,
                            "is one rank's piece of a tensor; save it with torch.distributed.checkpoint");
@@ -288,20 +312,65 @@ class TorchArchive {
     return Keep({.tensor = name, .objection = objection, .opaque = true, .needs_skip = true});
   }
 
-  Status AddTensor(const std::string& name, const Pickled& call, bool has_dtype) {
+  Status AddTensor(const std::string& name, Result<ArrayFile> array) {
+    return array.ok() ? Keep(*std::move(array)) : array.status().Within(Cat("tensor '", name, "'"));
+  }
+
+  Result<ArrayFile> DescribeQuantised(const std::string& name, const Pickled& call) {
+    const Pickled& scheme = call.Item(4);
+    const std::optional<PickledTensor> scales = AsTensor(scheme.Item(1));
+    const std::optional<PickledTensor> zero_points = AsTensor(scheme.Item(2));
+    const std::string_view storage =
+        call.Item(0).kind == Kind::kStored ? call.Item(0).origin->Item(1).text : "";
+    const bool is_int4 = storage == "QUInt4x2Storage";
+    const ArrayFile refused{
+        .tensor = name,
+        .objection =
+            "is quantised, but not as embeddings are: quint8 or quint4x2, with a float32 scale and "
+            "zero point for each row. Use float_qparams_weight_only_qconfig, or save its dequantize()",
+        .opaque = true};
+    if (!scales || !zero_points || scheme.Item(3).Count() != 0 || call.Item(2).items.size() != 2 ||
+        (!is_int4 && storage != "QUInt8Storage"))
+      return refused;
+    RowScaling scaling{.are_zero_points = true};
+    SHEAF_ASSIGN(scaling.scales, Describe(name + ".scales", *scales));
+    SHEAF_ASSIGN(scaling.biases, Describe(name + ".zero_points", *zero_points));
+    if (scaling.biases.layout.scalar.kind != ScalarKind::kFloat) return refused;
+    SHEAF_ASSIGN(ArrayFile codes,
+                 Describe(name, {&call}, is_int4 ? ElementType::kInt4Rowwise : ElementType::kInt8Rowwise));
+    AttachScaling(codes, std::move(scaling));
+    return codes;
+  }
+
+  // With `quantised`, the tensor is a matrix of such codes, and is described as its bytes.
+  Result<ArrayFile> Describe(const std::string& name, const PickledTensor& tensor,
+                             std::optional<ElementType> quantised = std::nullopt) {
+    const Pickled& call = *tensor.arguments;
+    const bool has_dtype = tensor.has_dtype;
     const std::optional<uint64_t> first = call.Item(1).Count();
-    const auto shape = call.Item(2).Counts();
-    const auto strides = call.Item(3).Counts();
+    auto shape = call.Item(2).Counts();
+    auto strides = call.Item(3).Counts();
     if (call.Item(0).kind != Kind::kStored || !first || !shape || !strides ||
         shape->size() != strides->size())
       return Invalid("its description is malformed");
+    if (quantised == ElementType::kInt4Rowwise) {
+      if (shape->size() != 2 || shape->back() % 2 != 0 || *first != 0 ||
+          *strides != std::vector<uint64_t>{shape->back(), 1}) {
+        return ArrayFile{.tensor = name,
+                         .objection = "is of quint4x2, and so must be contiguous and have an even dimension",
+                         .opaque = true};
+      }
+      strides->front() = shape->back() /= 2;
+    }
     const Pickled& storage = *call.Item(0).origin;  // ("storage", class, key, device, size)
     SHEAF_ASSIGN(const RecordedCrc place, Locate(Cat("data/", storage.Item(2).text)));
 
     ArrayFile array{.tensor = name,
-                    .layout = {.scalar = TorchScalar((has_dtype ? call.Item(6) : storage.Item(1)).text),
+                    .layout = {.scalar = TorchScalar(
+                                   quantised ? "uint8" : (has_dtype ? call.Item(6) : storage.Item(1)).text),
                                .shape = *shape,
-                               .crc = place}};
+                               .crc = place},
+                    .stated_type = quantised};
     ArrayLayout& layout = array.layout;
     layout.scalar.big_endian = big_endian_;
     layout.offset = place.begin + (std::ranges::count(*shape, 0) > 0 ? 0 : *first * layout.scalar.bytes);
@@ -313,7 +382,7 @@ class TorchArchive {
 
     const auto [same, is_new] = views_.emplace(std::tuple(layout.offset, *shape, *strides), name);
     if (!is_new && *end > 0) array.tied_to = same->second;
-    return Keep(std::move(array));
+    return array;
   }
 
   Status Keep(ArrayFile array) {

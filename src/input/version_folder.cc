@@ -10,6 +10,7 @@
 #include "input/not_data.h"
 #include "input/part_names.h"
 #include "input/partial_paths.h"
+#include "input/quantised.h"
 #include "input/recorded_sums.h"
 #include "input/seal.h"
 #include "input/source_survey.h"
@@ -349,6 +350,9 @@ void ForEachArray(const FoundTable& table, Visit visit) {
     for (const ArrayRole role : {&PartFiles::ids, &PartFiles::vectors, &PartFiles::deleted}) {
       if (const std::optional<ArrayFile>& array = part.*role) visit(*array);
     }
+    if (!part.vectors || !part.vectors->scaling) continue;
+    visit(part.vectors->scaling->scales);
+    visit(part.vectors->scaling->biases);
   }
 }
 
