@@ -48,6 +48,8 @@ type connection struct {
 	handle *C.sheaf_client
 	floor  atomic.Uint64 // follows the library's, and outlives it
 
+	describing chan struct{} // one element for each description under way
+
 	// The library writes each finished lookup's ticket here. Calling into Go would make its thread wait for
 	// the scheduler and the collector, with every other lookup behind it.
 	finished   *os.File
@@ -106,7 +108,12 @@ func Connect(ctx context.Context, cluster string, options Options) (*Client, err
 		return nil, &Error{ErrNoSpace, err.Error()}
 	}
 	go wakeLookups(tickets)
-	opened := &connection{handle: handle, finished: finished, finishedFD: C.int(finished.Fd())}
+	opened := &connection{
+		handle:     handle,
+		describing: make(chan struct{}, maxDescriptions),
+		finished:   finished,
+		finishedFD: C.int(finished.Fd()),
+	}
 	opened.floor.Store(options.MinVersion)
 	return &Client{Reader{connection: opened}}, nil
 }

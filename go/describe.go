@@ -10,6 +10,9 @@ import (
 	"unsafe"
 )
 
+// Each holds a thread, and Go ends a process that has 10,000.
+const maxDescriptions = 64
+
 // A Version is the one that a lookup would read now.
 type Version struct {
 	Number  uint64
@@ -67,8 +70,14 @@ func describe[T any](
 	if err != nil {
 		return none, err
 	}
+	select {
+	case r.connection.describing <- struct{}{}:
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
 	done := make(chan error, 1)
 	go func() {
+		defer func() { <-r.connection.describing }()
 		text := C.CString(name)
 		defer C.free(unsafe.Pointer(text))
 		var failure C.sheaf_error
