@@ -12,6 +12,11 @@ constexpr double kSpareMemory = 1.05;             // For uneven hashing, and a d
 constexpr uint64_t kCopiedIndexBytesPerRow = 10;  // That delta copies the whole index, which may grow.
 constexpr double kDiskPerLiveByte = 2.3;
 constexpr uint32_t kShardSteps = 100;  // The search goes up by a hundredth.
+// Fitted to separate machines, in journal/mixed-path-on-separate-machines.md.
+constexpr double kSecondsPerCall = 60e-6;
+constexpr double kSecondsPerByte = 0.75e-9;
+constexpr double kMostBusy = 0.6;
+constexpr double kSurvivingReplicas = 2;
 
 uint64_t RowsOn(Plan plan, const TableEntry& table, uint32_t shard) {
   const Placement placement(plan, table);
@@ -50,19 +55,31 @@ NodeSize SizeNode(Plan plan, const std::vector<TableEntry>& tables, uint32_t kee
   return size;
 }
 
-Result<PlannedPlacement> PlanForMemory(const std::vector<TableEntry>& tables, const Traffic& traffic,
+double CoresOfNode(const std::vector<TableEntry>& tables, const Traffic& traffic, Plan plan,
+                   uint64_t requests_per_s) {
+  const PlanEstimate estimate = EstimatePlacement(plan, tables, traffic);
+  const double request_s =
+      (estimate.fanout * kSecondsPerCall) + (BytesPerRequest(tables, traffic) * kSecondsPerByte);
+  const double share = estimate.busiest_shard_ratio / plan.shards / kSurvivingReplicas;
+  return static_cast<double>(requests_per_s) * request_s * share / kMostBusy;
+}
+
+Result<PlannedPlacement> PlanForLimits(const std::vector<TableEntry>& tables, const Traffic& traffic,
                                        PlannerOptions options, uint32_t keep_versions,
-                                       uint64_t memory_bytes) {
+                                       uint64_t requests_per_s, NodeLimits limits) {
   const uint64_t on_one_shard = SizeNode({}, tables, keep_versions).memory_bytes;
   const uint64_t fewest =
-      std::max<uint64_t>({on_one_shard / std::max<uint64_t>(memory_bytes, 1), options.lanes, 1});
+      std::max<uint64_t>({on_one_shard / std::max<uint64_t>(limits.memory_bytes, 1), options.lanes, 1});
   for (uint64_t shards = fewest; shards <= kMaxShards; shards += 1 + shards / kShardSteps) {
     options.shards = static_cast<uint32_t>(shards);
     SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(tables, traffic, options));
-    if (SizeNode(planned.plan, planned.tables, keep_versions).memory_bytes <= memory_bytes) return planned;
+    if (SizeNode(planned.plan, planned.tables, keep_versions).memory_bytes > limits.memory_bytes) continue;
+    if (!limits.cores || CoresOfNode(planned.tables, traffic, planned.plan, requests_per_s) <= *limits.cores)
+      return planned;
   }
-  return Error(Code::kTooLarge, "nodes with ", memory_bytes, " bytes are too small: a cluster has at most ",
-               kMaxShards, " shards");
+  return Error(Code::kTooLarge, "nodes with ", limits.memory_bytes, " bytes",
+               limits.cores ? Cat(" and ", *limits.cores, " cores") : "",
+               " are too small: a cluster has at most ", kMaxShards, " shards");
 }
 
 double BytesPerRequest(const std::vector<TableEntry>& tables, const Traffic& traffic) {

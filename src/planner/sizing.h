@@ -1,7 +1,8 @@
-// How much memory and disk the nodes of a plan need. Everything here is a pure function.
+// The memory, disk and cores that the nodes of a plan need. Everything here is a pure function.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "planner/planner.h"
@@ -20,10 +21,22 @@ struct NodeSize {
 
 NodeSize SizeNode(Plan plan, const std::vector<TableEntry>& tables, uint32_t keep_versions);
 
-// PlanPlacement with about the fewest shards whose nodes need at most `memory_bytes`. It ignores
-// `options.shards`, and fails with kTooLarge if no count will do.
-Result<PlannedPlacement> PlanForMemory(const std::vector<TableEntry>& tables, const Traffic& traffic,
-                                       PlannerOptions options, uint32_t keep_versions, uint64_t memory_bytes);
+// The cores that the busiest node needs, to have room to spare while one of its shard's three replicas is
+// dead. It counts on no cache and no merging.
+double CoresOfNode(const std::vector<TableEntry>& tables, const Traffic& traffic, Plan plan,
+                   uint64_t requests_per_s);
+
+// What one node may use.
+struct NodeLimits {
+  uint64_t memory_bytes = 0;
+  std::optional<uint32_t> cores;
+};
+
+// PlanPlacement with about the fewest shards whose nodes keep to the limits, since each one more costs every
+// request a call. It ignores `options.shards`, and fails with kTooLarge if no count will do.
+Result<PlannedPlacement> PlanForLimits(const std::vector<TableEntry>& tables, const Traffic& traffic,
+                                       PlannerOptions options, uint32_t keep_versions,
+                                       uint64_t requests_per_s, NodeLimits limits);
 
 // The IDs that a request sends, and the rows and statuses that it gets back, with no cache.
 double BytesPerRequest(const std::vector<TableEntry>& tables, const Traffic& traffic);

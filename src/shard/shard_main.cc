@@ -17,7 +17,6 @@ namespace sheaf {
 namespace {
 
 constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
-constexpr int64_t kMaxThreads = 256;
 constexpr int64_t kMaxReplica = 255;
 constexpr int64_t kDefaultMemoryPercent = 80;
 constexpr int64_t kLeastRepairBytesPerS = 1024;
@@ -66,7 +65,7 @@ Status RunShard(const ConfigFile& file) {
                          .listen = node.listen,
                          .http_listen = node.http_listen,
                          .data_dir = node.data_dir,
-                         .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxThreads))};
+                         .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxNodeThreads))};
   if (node.data_dir.empty()) file.Reject("data_dir", "is required");
   if (node.controllers.empty()) file.Reject("controllers", "is required");
   if (!file.Has("machine") && node.boot.empty())

@@ -5,6 +5,8 @@
 
 namespace sheaf {
 
+inline constexpr uint32_t kMaxNodeThreads = 256;
+
 // Runs until SIGTERM or SIGINT. Call it before starting any thread.
 //
 // Besides the keys of NodeConfig, of which `data_dir` and `controllers` are required, it reads:

@@ -56,6 +56,23 @@ def test_billions_of_rows_are_sized_without_files(tmp_path: Path) -> None:
     assert_refused(plan("--shape", SHAPE, "--shape", SHAPE, "--shards", 2), "invalid_argument", "twice")
 
 
+def test_the_fewest_machines_that_have_the_cores_each_get_one_node() -> None:
+    machine = ("--shape", "t=32,float16,20000000", "--lanes", 1, "--memory-limit-bytes", 64 * 10**9)
+    load = ("--traffic", "t=4000", "--requests-per-s", 200_000)
+    assert plan(*machine, *load).json()["shards"] == 1
+
+    found = plan(*machine, *load, "--cores", 16).json()
+    one_fewer = plan(*machine, *load, "--shards", found["shards"] - 1).json()
+    assert found["node_cores"] <= 16 < one_fewer["node_cores"]
+    assert (
+        "one node on each machine, with threads = 16"
+        in finish(spawn("plan", *machine, *load, "--cores", 16)).out
+    )
+    assert_refused(plan(*machine, "--cores", 16), "invalid_argument", "--requests-per-s")
+    assert_refused(plan(*machine, *load, "--cores", 0), "invalid_argument", "between 1 and")
+    assert_refused(plan(*machine, *load, "--cores", 1), "too_large", "1 cores")
+
+
 @pytest.mark.parametrize("dead", ["shard-0-0", "shard-1-0"])
 def test_the_planned_memory_takes_rebuilds_with_a_replica_dead_and_no_spare(
     sized: Cluster, dead: str

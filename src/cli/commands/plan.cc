@@ -13,6 +13,7 @@
 #include "input/version_folder.h"
 #include "planner/sizing.h"
 #include "protocol/control_client.h"
+#include "shard/shard_main.h"
 #include "writer/begin_request.h"
 
 namespace sheaf {
@@ -34,6 +35,7 @@ struct PlanFlags : ClusterFlags {
   std::string file;
   std::vector<std::string> shapes;
   std::optional<uint64_t> memory_limit_bytes;
+  std::optional<uint32_t> cores;
   std::optional<uint64_t> requests_per_s;
   std::optional<uint32_t> keep_versions;
 };
@@ -63,6 +65,7 @@ Status AddFromFile(PlanFlags& flags) {
   add_number("shards", flags.shards);
   add_number("lanes", flags.lanes);
   add_number("memory_limit_bytes", flags.memory_limit_bytes);
+  add_number("cores", flags.cores);
   add_number("requests_per_s", flags.requests_per_s);
   add_number("keep_versions", flags.keep_versions);
   return file.Check();
@@ -137,10 +140,11 @@ Result<Proposal> PlanAlone(const PlanFlags& flags, const Input& files, const Tra
   SHEAF_ASSIGN(const std::vector<TableEntry> tables, ListTables(flags, files));
   PlannerOptions options{.shards = flags.shards.value_or(1), .lanes = flags.lanes.value_or(0)};
   options.memory_factor = flags.memory_factor.value_or(options.memory_factor);
+  const NodeLimits limits{.memory_bytes = flags.memory_limit_bytes.value_or(0), .cores = flags.cores};
   SHEAF_ASSIGN(PlannedPlacement planned, flags.shards
                                              ? PlanPlacement(tables, traffic, options)
-                                             : PlanForMemory(tables, traffic, options, *flags.keep_versions,
-                                                             *flags.memory_limit_bytes));
+                                             : PlanForLimits(tables, traffic, options, *flags.keep_versions,
+                                                             flags.requests_per_s.value_or(0), limits));
   return Proposal{.traffic = traffic, .plan = planned.plan, .tables = std::move(planned.tables)};
 }
 
@@ -167,6 +171,7 @@ std::string DescribeSize(const Proposal& proposal, const PlanFlags& flags, Json&
 
   std::optional<int64_t> request_bytes;
   std::optional<double> node_bytes_per_s;
+  std::optional<double> node_cores;
   if (proposal.traffic.requests > 0) {
     const double bytes = BytesPerRequest(proposal.tables, proposal.traffic);
     request_bytes = std::llround(bytes);
@@ -175,11 +180,20 @@ std::string DescribeSize(const Proposal& proposal, const PlanFlags& flags, Json&
       const double busiest =
           EstimatePlacement(proposal.plan, proposal.tables, proposal.traffic).busiest_shard_ratio;
       node_bytes_per_s = std::round(bytes * static_cast<double>(*flags.requests_per_s) * busiest / nodes);
+      node_cores =
+          std::ceil(CoresOfNode(proposal.tables, proposal.traffic, proposal.plan, *flags.requests_per_s));
       text += Cat("At ", *flags.requests_per_s, " requests/s the busiest node moves ",
-                  megabytes(*node_bytes_per_s), "/s.\n");
+                  megabytes(*node_bytes_per_s), "/s, and needs about ", *node_cores,
+                  " cores to have room when a replica dies.\n");
+      if (flags.cores && *node_cores > *flags.cores) text += "That is more than the cores given.\n";
     }
   }
-  json.Set("bytes_per_request", request_bytes).Set("node_bytes_per_s", node_bytes_per_s);
+  text += Cat("Run one node on each machine, with ",
+              flags.cores ? Cat("threads = ", *flags.cores) : "a thread for each core",
+              ". If a machine has room for several, fewer shards would cost less.\n");
+  json.Set("bytes_per_request", request_bytes)
+      .Set("node_bytes_per_s", node_bytes_per_s)
+      .Set("node_cores", node_cores);
   return text;
 }
 
@@ -236,12 +250,16 @@ Status RunPlan(PlanFlags flags) {
   flags.keep_versions = flags.keep_versions.value_or(kDefaultKeepVersions);
   if (flags.keep_versions == 0U || flags.keep_versions > kMostKeptContents)
     return Error(Code::kInvalidArgument, "--keep-versions is between 1 and ", kMostKeptContents);
+  if (flags.cores == 0U || flags.cores > kMaxNodeThreads)
+    return Error(Code::kInvalidArgument, "--cores is between 1 and ", kMaxNodeThreads);
   const bool alone = flags.cluster.empty();
   if (alone &&
       ((flags.path.empty() && flags.shapes.empty()) || (!flags.shards && !flags.memory_limit_bytes))) {
     return Error(Code::kInvalidArgument,
                  "give --cluster, or else PATH or --shape, with --shards or --memory-limit-bytes");
   }
+  if (flags.cores && (!flags.requests_per_s || (alone && flags.traffic.empty())))
+    return Error(Code::kInvalidArgument, "--cores needs --requests-per-s, and --traffic or --cluster");
   if (!alone && (flags.memory_factor || !flags.shapes.empty() || (flags.shards && !flags.path.empty()))) {
     return Error(Code::kInvalidArgument,
                  "--shape, --memory-factor, and --shards with PATH, are for planning without --cluster");
@@ -274,10 +292,11 @@ void AddPlanCommand(Command& parent) {
               "Without --cluster: NAME=DIM,TYPE,ROWS, in place of files; may be repeated")
       .Option("--from", &flags.file, "A TOML file with the keys shape, traffic, shards and so on")
       .Option("--memory-limit-bytes", &flags.memory_limit_bytes,
-              "A node's; without --cluster and --shards, it decides the shard count")
+              "What a machine can give its node; without --cluster and --shards, it decides the shard count")
+      .Option("--cores", &flags.cores, "Likewise, with --requests-per-s")
       .Option("--keep-versions", &flags.keep_versions,
               "How many versions to size the nodes for; 2 by default")
-      .Option("--requests-per-s", &flags.requests_per_s, "The rate to size the nodes' links for")
+      .Option("--requests-per-s", &flags.requests_per_s, "The rate to size the nodes' cores and links for")
       .Option("--shards", &flags.shards, "The shard count; by default the cluster's")
       .Option("--lanes", &flags.lanes, "Fix the lane count; 0 for automatic")
       .Option("--traffic", &flags.traffic,
