@@ -112,7 +112,8 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
   return CheckRoom(0, request.ids.size(), {}, statuses);
 }
 
-Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version) {
+Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,
+                          uint32_t grace_ms) {
   if (!answer.status().ok()) {
     const auto* superseded = dynamic_cast<const Superseded*>(&answer);
     if (superseded == nullptr) return answer.status();
@@ -126,6 +127,7 @@ Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uin
   SHEAF_ASSIGN(header.stats,
                answer.CopyTo(reply.span().subspan(sizeof header, answer.row_bytes()),
                              {reply.as<RowStatus>(sizeof header + answer.row_bytes()), call.id_count}));
+  header.grace_ms = grace_ms;
   return std::move(reply).Freeze();
 }
 

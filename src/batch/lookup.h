@@ -78,7 +78,8 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
 inline size_t StrideOf(const Destination& to) { return to.stride != 0 ? to.stride : to.shape.row_bytes(); }
 
 // A router's reply to the call, or the answer's failure.
-Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version);
+Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,
+                          uint32_t grace_ms = 0);
 
 AnswerPtr FailedAnswer(Status failure);
 // For a relayed lookup whose caller must read `newest` or a later version. EncodeReply() tells it so.

@@ -204,15 +204,23 @@ bool Fleet::RouterLags(const std::string& name, uint64_t version, Revision revis
   return (may_serve && lags(router.last)) || std::ranges::any_of(router.namesakes, namesake_lags);
 }
 
+uint32_t Fleet::MostClients() const {
+  uint32_t most = 0;
+  for (const auto& [name, node] : nodes_) {
+    if (IsUp(name) && node.report->usage.has_clients) most = std::max({most, node.report->usage.clients, 1U});
+  }
+  for (const auto& [name, router] : routers_) {
+    if (IsRouterUp(name)) most = std::max(most, router.last.clients);
+  }
+  return most;
+}
+
 bool Fleet::IsBeingRead() const {
   constexpr uint64_t kFewRequestsPerS = 20;
-  const auto has_clients = [&](const auto& node) {
-    return IsUp(node.first) && node.second.report->usage.has_clients;
-  };
   const auto is_busy = [&](const auto& router) {
     return IsRouterUp(router.first) && router.second.last.requests_per_s >= kFewRequestsPerS;
   };
-  return std::ranges::any_of(nodes_, has_clients) || std::ranges::any_of(routers_, is_busy);
+  return MostClients() > 0 || std::ranges::any_of(routers_, is_busy);
 }
 
 std::optional<uint64_t> Fleet::FilledByLargeCaches() const {

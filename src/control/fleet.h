@@ -119,6 +119,8 @@ class Fleet {
   bool WasRead(uint32_t model) const;
   // Whether some live node or router is serving more than an occasional lookup.
   bool IsBeingRead() const;
+  // That any one live server counts.
+  uint32_t MostClients() const;
 
  private:
   struct Clash {

@@ -105,6 +105,7 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
         state_.busy = true;
         return false;
       }
+      answer.cut_overs = state_.publication->cut_overs();
       answer.absent_peers = FindAbsentPeers(term_, *report);
       answer.witnesses_lost = AreWitnessesLost(term_, proof_.LackedFor());
       if (is_behind) answer.catalog = proof_.in_force_bytes();

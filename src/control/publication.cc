@@ -5,6 +5,7 @@
 
 #include "control/admission.h"
 #include "control/candidate.h"
+#include "control/grace.h"
 #include "control/history.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
@@ -247,7 +248,10 @@ Result<std::optional<DraftStatus>> Publication::Cancel(const CancelDraft& reques
 
 void Publication::NoteCurrent() {
   if (!term_.saved) return;
+  const uint64_t before = warming_.current();
   warming_.Update(term_.saved->stamp.published, term_.fleet.FilledByLargeCaches(), term_.now());
+  if (const Duration grace = ChooseGrace(term_, before, warming_.current()); grace > 0s)
+    cut_overs_.Hear({{before + 1, grace / 1us}}, term_.now());
   if (warming_.current() > overdue_) current_since_.try_emplace(warming_.current(), term_.now());
 }
 

@@ -50,6 +50,7 @@ class Publication {
   // For HeartbeatReply. 0 if there is none yet.
   uint64_t overdue() const { return overdue_; }
   uint64_t hold_after() const { return warming_.hold_after(); }
+  CutOverTimes cut_overs() const { return cut_overs_.Tell(term_.now()); }
 
  private:
   // What this leader knows of an open draft beyond the catalog.
@@ -99,6 +100,7 @@ class Publication {
   LeaseTerms terms_;
   Time older_terms_end_;
   CacheWarming warming_;
+  CutOverPlan cut_overs_;
 };
 
 }  // namespace sheaf

@@ -14,7 +14,7 @@ namespace sheaf {
 namespace {
 
 // All count from the decision, or the last two from when readers could begin to move.
-constexpr Duration kOverdueAfter = VersionNews::kLongestGrace + 1s;
+constexpr Duration kOverdueAfter = 2 * CutOverPlan::kLongestGrace;
 constexpr Duration kNodeNewsLimit = 3s;
 // A router that lags for longer has no lease any more.
 constexpr Duration kRouterWarmLimit = 15s;

@@ -571,7 +571,7 @@ TEST(Publication, NodesTakeACatalogInTurnsOnlyWhileTheClusterIsBeingRead) {
     return most;
   };
   EXPECT_GT(most_told_at_once("one"), 45);
-  cluster.nodes.at("s3r1").has_clients = true;
+  cluster.nodes.at("s3r1").clients = 1;
   EXPECT_LT(most_told_at_once("two"), 15);
 }
 

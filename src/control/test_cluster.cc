@@ -234,7 +234,8 @@ void TestCluster::StepNode(FakeNode& node) {
   const uint64_t required = node.is_in_grace ? 0 : node.stored.stamp.published;
   report.required = std::max(required, node.last_reply.overdue);
   report.leased = node.leased;
-  report.usage.has_clients = node.has_clients;
+  report.usage.has_clients = node.clients > 0;
+  report.usage.clients = node.clients;
   report.usage.memory_bytes = node.memory_bytes;
   report.usage.memory_limit_bytes = node.memory_limit_bytes;
   report.vitals = node.vitals;

@@ -27,7 +27,7 @@ struct FakeNode {
   bool deletes = true;         // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
   bool sends_catalogs = true;
-  bool has_clients = false;
+  uint32_t clients = 0;
   bool takes_calls = true;
   bool misses_are_faults = false;
   bool is_misfit = false;  // its disk rules out every catalog

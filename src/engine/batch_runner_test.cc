@@ -217,7 +217,8 @@ class BatchRunnerTest : public testing::Test,
   Status FailureOf(PeerId peer) const override {
     return peer == being_dialled_ ? Status() : Status(Code::kUnavailable, "it is gone");
   }
-  void OnNewer(const std::string& address, bool /*awaited*/) override { teller_ = address; }
+  void FetchFrom(const std::string& address) override { teller_ = address; }
+  void OnNewer(const std::string& address, Duration /*grace*/) override { teller_ = address; }
   void Seek() override {}
   void FindNodes() override {}
   const Currency& currency() const override { return *currency_; }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "model/version_news.h"
 
 namespace sheaf {
 namespace {
@@ -17,8 +16,6 @@ constexpr Duration kSearchInterval = 50ms;
 constexpr Duration kRefreshInterval = 10ms;
 constexpr Duration kClientRefreshInterval = 250ms;  // thousands may meet the same slow shard
 constexpr Duration kWaitForFavourite = 100ms;
-// A client that hears this often of a version is a busy one. Those are few, and need not hold a publish up.
-constexpr int kMostNotices = 500;
 constexpr Duration kWaitForStragglers = 200ms;
 constexpr Duration kWaitForSecondOpinion = 1s;
 constexpr Duration kFindInterval = 2s;
@@ -145,44 +142,25 @@ void Directory::Refresh() {
   });
 }
 
-void Directory::OnNewer(const std::string& address, bool awaited) {
-  if (awaited) {
-    loop_->Post([this, address] { Ask(address); });
-    return;
-  }
-  if (!fetch_wanted_.exchange(true)) {
-    loop_->Post([this, address] { PlanFetch(address); });
-  } else if (notices_left_.fetch_sub(1) == 1) {
-    loop_->Post([this] {
-      switch_at_ = {};
-      Fetch();
-    });
-  }
+void Directory::FetchFrom(const std::string& address) {
+  loop_->Post([this, address] { Ask(address); });
 }
 
 // Preparing for a version costs as much as several lookups, so each client takes its own moment in the grace.
-void Directory::PlanFetch(const std::string& teller) {
-  const double moment = in_router_ ? 0 : random_.Fraction();
-  const auto delay = std::chrono::duration_cast<Duration>(moment * VersionNews::kLongestFetchDelay);
-  planned_fetch_ = {.teller = teller, .known = view_, .timer = loop_->After(delay, [this] { Fetch(); })};
-  notices_left_ = 1 + static_cast<int64_t>(moment * kMostNotices);
-  if (!in_router_) switch_at_ = Now() + VersionNews::kSwitchAfter;
+void Directory::OnNewer(const std::string& address, Duration grace) {
+  if (fetch_wanted_.load(std::memory_order_relaxed) || fetch_wanted_.exchange(true)) return;
+  const Duration spare = std::min(grace, CutOverPlan::kLongestGrace) - CutOverPlan::kTimeToPrepare;
+  loop_->Post([this, address, spare] {
+    const Duration delay(in_router_ || spare <= 0s ? 0 : random_.Below(spare.count()));
+    loop_->After(delay, std::bind_front(&Directory::Fetch, this, address, view_));
+  });
 }
 
-void Directory::AtSwitch(EventLoop::Task task) {
-  if (Now() >= switch_at_) return task();
-  loop_->At(switch_at_, std::move(task));
-}
-
-void Directory::Fetch() {
-  if (!planned_fetch_) return;
-  const PlannedFetch fetch = *planned_fetch_;
-  planned_fetch_.reset();
-  loop_->Cancel(fetch.timer);
+void Directory::Fetch(const std::string& teller, const std::shared_ptr<const View>& known) {
   // The favourite is connected already, and is nearly always as new.
-  if (view_ == fetch.known) Ask(in_router_ || favourite_.empty() ? fetch.teller : favourite_);
-  loop_->After(in_router_ ? kRefreshInterval : kWaitForFavourite, [this, fetch] {
-    if (view_ == fetch.known) Ask(fetch.teller);
+  if (view_ == known) Ask(in_router_ || favourite_.empty() ? teller : favourite_);
+  loop_->After(in_router_ ? kRefreshInterval : kWaitForFavourite, [this, teller, known] {
+    if (view_ == known) Ask(teller);
     fetch_wanted_ = false;
   });
 }
@@ -251,7 +229,10 @@ void Directory::Poll() {
   const Duration usual = in_router_ || currency_.unanswered_since() < Now() - kWaitForStragglers
                              ? kRouterPollInterval
                              : kClientPollInterval;
-  loop_->After(view_ ? usual : kSearchInterval, [this] { Poll(); });
+  // Clients that started together would otherwise poll together, and all prepare for a version at once.
+  const bool takes_turn = view_ && usual == kClientPollInterval && !std::exchange(polls_in_turn_, true);
+  const Duration interval = takes_turn ? std::chrono::duration_cast<Duration>(usual * turn_) : usual;
+  loop_->After(view_ ? interval : kSearchInterval, [this] { Poll(); });
 }
 
 void Directory::AskSeveral() {
@@ -326,6 +307,7 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
     status = Error(Code::kUnavailable, "cluster ", view_->cluster, " is gone: the router has joined another");
     SetOutage(status);
   }
+  if (status.ok() && cut_overs_.Hear(reply->cut_overs, Now()) && view_) listener_.OnCutOvers();
   if (status.ok() && reply->view)
     status = Consider(address, std::move(reply->view).value_or(View())).Within(address);
   if (status.ok() && ((!view_ && first_views_.empty()) || has_left_view()))

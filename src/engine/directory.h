@@ -39,6 +39,8 @@ class Directory final : public ViewSource {
     virtual void OnView(const View& view) = 0;
     // Ok if it has ended.
     virtual void OnOutage(const Status& outage) = 0;
+    // After cut_overs() has changed.
+    virtual void OnCutOvers() {}
     // What is to go to a server with this poll, if anything.
     virtual std::optional<LookupReport> TakeReport() { return std::nullopt; }
 
@@ -66,13 +68,13 @@ class Directory final : public ViewSource {
   Status SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted);
 
   void Refresh() override;
-  void OnNewer(const std::string& address, bool awaited) override;
+  void FetchFrom(const std::string& address) override;
+  void OnNewer(const std::string& address, Duration grace) override;
   void Seek() override;
   void FindNodes() override;
   const Currency& currency() const override { return currency_; }
-  // Runs `task` when the clients that heard of a version together all switch to it, which may be at once. The
-  // loop's thread only.
-  void AtSwitch(EventLoop::Task task);
+  // It has a version's moment before view() shows the version.
+  const CutOverPlan& cut_overs() const { return cut_overs_; }
 
   // Null at first.
   std::shared_ptr<const View> view() const;
@@ -81,14 +83,7 @@ class Directory final : public ViewSource {
   const EventLoop& loop() const { return *loop_; }
 
  private:
-  struct PlannedFetch {
-    std::string teller;
-    std::shared_ptr<const View> known;
-    EventLoop::Timer timer;
-  };
-
-  void PlanFetch(const std::string& teller);
-  void Fetch();
+  void Fetch(const std::string& teller, const std::shared_ptr<const View>& known);
   void SeekNow();
   bool is_bound() const { return view_ && view_->mark() > 0; }
   bool has_lost_cluster() const { return !chooses_cluster_ && has_left_view(); }
@@ -128,7 +123,7 @@ class Directory final : public ViewSource {
   std::atomic<int> seeks_wanted_ = 0;  // the one under way, and those that have come since
   std::atomic<bool> fetch_wanted_ = false;
   std::atomic<bool> find_wanted_ = false;
-  std::atomic<int64_t> notices_left_ = 0;  // until the planned fetch is made early
+  CutOverPlan cut_overs_;
   Currency currency_{in_router_};
   std::atomic<bool> keeps_model_ = in_router_;  // written by the loop's thread
 
@@ -137,8 +132,7 @@ class Directory final : public ViewSource {
   std::string favourite_;           // empty after it failed
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
   bool wants_better_favourite_ = false;
-  std::optional<PlannedFetch> planned_fetch_;
-  Time switch_at_;
+  bool polls_in_turn_ = false;
   uint32_t model_serial_ = kDefaultModel;  // once there is one and it keeps_model_, for good
   Health last_health_ = Health::kServing;  // of the reply in hand
   Status dropped_;                         // why the model cannot be read again

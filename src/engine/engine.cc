@@ -163,22 +163,24 @@ void Engine::OnOutage(const Status& outage) {
   ShareRoutes();
 }
 
+void Engine::OnCutOvers() {
+  const std::lock_guard lock(routes_mutex_);
+  ShareRoutes();
+}
+
 void Engine::OnCaches(const VersionId& warm, CacheKeeper::Caches caches) {
-  {
-    const std::lock_guard lock(routes_mutex_);
-    routes_.caches = std::move(caches);
-    ShareRoutes();
-  }
-  if (std::exchange(prepared_, warm) == warm) return;
-  directory_->AtSwitch([this] {
-    const std::lock_guard lock(routes_mutex_);
-    routes_.warm = prepared_;
-    ShareRoutes();
-  });
+  const std::lock_guard lock(routes_mutex_);
+  routes_.caches = std::move(caches);
+  switches_.OnPrepared(warm);
+  ShareRoutes();
 }
 
 // Each worker gets the routes before any lookup that is submitted after warm_version_ has changed.
 void Engine::ShareRoutes() {
+  EventLoop& loop = *EventLoop::Current();
+  loop.Cancel(switch_timer_);
+  if (const Time next = switches_.Advance(directory_->cut_overs(), Now(), routes_); next != kNever)
+    switch_timer_ = loop.At(next, [this] { OnCutOvers(); });
   const auto shared = std::make_shared<const Routes>(routes_);
   {
     const std::lock_guard lock(queue_mutex_);
@@ -187,6 +189,7 @@ void Engine::ShareRoutes() {
   for (const auto& worker : workers_) worker->SetRoutes(shared);
   const VersionPtr pinned = shared->Pin(0);
   warm_version_ = pinned ? pinned->number() : 0;
+  prepared_version_ = std::max(warm_version_.load(), switches_.Prepared(*shared));
 }
 
 // Lookups

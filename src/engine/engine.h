@@ -13,6 +13,7 @@
 #include "engine/lookup_queue.h"
 #include "engine/lookup_tally.h"
 #include "engine/route_maker.h"
+#include "engine/switch_queue.h"
 #include "engine/worker.h"
 #include "sheaf/client.h"
 
@@ -60,6 +61,8 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   CacheUpkeep& cache_upkeep() { return *upkeep_; }
   // The version that a lookup with no floor would now get, or 0.
   uint64_t warm_version() const { return warm_version_; }
+  // The same, or a later one that only waits for its cut-over.
+  uint64_t prepared_version() const { return prepared_version_; }
   // Whether a lookup has lately been refused for overload.
   bool IsOverloaded(Time now) const { return now < overloaded_until_.load(std::memory_order_relaxed); }
   std::vector<EventLoop*> loops() const;
@@ -74,9 +77,10 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
 
   void OnView(const View& view) override;
   void OnOutage(const Status& outage) override;
+  void OnCutOvers() override;
   std::optional<LookupReport> TakeReport() override { return tally_.Take(); }
   void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
-  void ShareRoutes();
+  void ShareRoutes();  // on the directory's thread
 
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) override {
     if (options_.reports_traffic) upkeep_->Sample(lookup, version, now);
@@ -97,9 +101,11 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   HedgedCaller::Counters call_counters_;
   Counter refused_;
   std::atomic<uint64_t> warm_version_ = 0;
+  std::atomic<uint64_t> prepared_version_ = 0;
   std::atomic<Time> overloaded_until_{};
   std::atomic<bool> is_queue_blocked_ = false;
-  VersionId prepared_;  // Its cache is filled. The directory's thread only.
+  SwitchQueue switches_;           // the directory's thread only
+  EventLoop::Timer switch_timer_;  // the same
 
   std::mutex routes_mutex_;
   RouteMaker route_maker_;  // guarded by routes_mutex_

@@ -19,9 +19,9 @@ Inquiry::Inquiry(PendingBatch& batch)
 
 void Inquiry::OnReply(const ShardReplyHeader& header, PeerId peer) {
   const bool required = (header.flags & ShardReplyHeader::kSuperseded) != 0;
-  if (header.newest_version > batch_.version().number() && !newer_.required) {
-    if (required || newer_.number == 0) batch_.NoteNews();
-    newer_ = {.number = header.newest_version, .teller = peer, .required = required};
+  if (required && !newer_) {
+    batch_.NoteNews();
+    newer_ = {.number = header.newest_version, .teller = peer};
   }
   if (!is_doubted() || required) return;
   doubters_.push_back(peer);
@@ -34,23 +34,24 @@ void Inquiry::OnRemoved(const Status& refusal, PeerId peer) {
 }
 
 std::optional<uint64_t> Inquiry::Review(Time now) {
-  if (is_doubted() && !newer_.required) Consult(now);
+  if (is_doubted() && !newer_) Consult(now);
+  if (!newer_) return std::nullopt;
   const VersionPtr newest = context_.paths.routes().Newest();
-  if (newer_.number > (newest ? newest->number() : 0)) FetchViewOf(newer_.teller, newer_.required);
-  return newer_.required ? std::optional(newer_.number) : std::nullopt;
+  if (newer_->number > (newest ? newest->number() : 0)) FetchViewOf(newer_->teller);
+  return newer_->number;
 }
 
 void Inquiry::Consult(Time now) {
   doubted_at_ = std::min(doubted_at_, now);
   findings_ = context_.opinions.Consult(batch_, doubters_, DoubtEnd(batch_.latest_deadline()), now);
   if (findings_.is_vouched) return batch_.NoteWordGiven();
-  newer_ = findings_.newer.value_or(newer_);
+  newer_ = findings_.newer;
   if (findings_.removal) removal_ = findings_.removal;
-  if (removal_) FetchViewOf(removal_->teller, /*awaited=*/true);
+  if (removal_) FetchViewOf(removal_->teller);
 }
 
-void Inquiry::FetchViewOf(PeerId teller, bool awaited) const {
-  context_.views.OnNewer((*context_.paths.routes().peers)[teller].info.address, awaited);
+void Inquiry::FetchViewOf(PeerId teller) const {
+  context_.views.FetchFrom((*context_.paths.routes().peers)[teller].info.address);
 }
 
 Time Inquiry::NextStepAt(Time now) const {

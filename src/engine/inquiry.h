@@ -40,7 +40,7 @@ class Inquiry {
  private:
   bool is_doubted() const { return batch_.word() == Word::kDoubted; }
   void Consult(Time now);
-  void FetchViewOf(PeerId teller, bool awaited) const;
+  void FetchViewOf(PeerId teller) const;
   bool NeedsQuestion(const PendingBatch::Entry& entry) const;
   Time DoubtEnd(Time deadline) const;
   bool IsDiallingForAnOpinion(Time now) const;
@@ -51,7 +51,7 @@ class Inquiry {
   Time ask_at_;                                               // the next question
   Time doubted_at_ = kNever;
   std::vector<PeerId> doubters_;
-  SecondOpinions::Newer newer_;
+  std::optional<SecondOpinions::Newer> newer_;
   std::optional<SecondOpinions::Refusal> removal_;
   SecondOpinions::Findings findings_;  // the last
 };

@@ -149,9 +149,16 @@ Status PendingBatch::OnReply(Call& call, Frame& reply, PeerId peer) {
   timings.node_wait = std::max<Duration>(timings.node_wait, header.waited_us * 1us);
   if (header.crowded != 0) crowded_shards_.push_back(header.shard);
   word_ = std::max(word_, Currency::WordOf(header, reply.health, need_));
-  const bool is_usual =
-      word_ == Word::kGiven && header.flags == 0 && header.newest_version <= version().number();
+  if (header.newest_version > version().number() && (header.flags & ShardReplyHeader::kSuperseded) == 0)
+    HearOfNewer(header, peer);
+  const bool is_usual = word_ == Word::kGiven && header.flags == 0;
   return is_usual && !recovery_ ? Status() : recovery().OnReply(call, header, reply, peer);
+}
+
+void PendingBatch::HearOfNewer(const ShardReplyHeader& reply, PeerId teller) const {
+  const Routes& routes = context_.paths.routes();
+  if (routes.versions.empty() || reply.newest_version > routes.versions.back()->number())
+    context_.views.OnNewer((*routes.peers)[teller].info.address, reply.grace_ms * 1ms);
 }
 
 void PendingBatch::Call::OnRefused(const Status& refusal, Health health, PeerId peer) {

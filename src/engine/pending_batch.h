@@ -153,6 +153,7 @@ class PendingBatch {
   void Address(Call& call, size_t router_turn);
   void Start(Call& call, Time now);
   Status OnReply(Call& call, Frame& reply, PeerId peer);
+  void HearOfNewer(const ShardReplyHeader& reply, PeerId teller) const;
   void OnEnd(Call& call, const Status& ended);
 
   const BatchContext& context_;

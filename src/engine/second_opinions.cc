@@ -39,7 +39,7 @@ Status SecondOpinions::Question::Accept(Frame reply, PeerId peer) {
   SHEAF_ASSIGN(const ShardReplyHeader header,
                ShardReplyHeader::Parse(reply.payload, Load<ShardCallHeader>(payload.bytes.data())));
   if ((header.flags & ShardReplyHeader::kSuperseded) != 0) {
-    found_.newer = {.number = header.newest_version, .teller = peer, .required = true};
+    found_.newer = {.number = header.newest_version, .teller = peer};
   } else {
     found_.is_vouched = Currency::WordOf(header, reply.health, need_) == Word::kGiven;
   }

@@ -19,7 +19,6 @@ class SecondOpinions {
   struct Newer {
     uint64_t number = 0;
     PeerId teller = 0;
-    bool required = false;
   };
   struct Refusal {
     Status why;

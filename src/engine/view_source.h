@@ -12,9 +12,11 @@ class ViewSource {
  public:
   // Asks several servers, unless it just has.
   virtual void Refresh() = 0;
-  // The server at `address` has a newer view. Unless that is `awaited`, thousands of clients may have heard
-  // so at once, and each fetches it after a random delay.
-  virtual void OnNewer(const std::string& address, bool awaited) = 0;
+  // The server at `address` has a newer view, which a lookup awaits.
+  virtual void FetchFrom(const std::string& address) = 0;
+  // It has told of a version that readers switch to in about `grace`. Thousands of clients may have heard so
+  // at once, and each fetches the view at its own moment.
+  virtual void OnNewer(const std::string& address, Duration grace) = 0;
   // For a version that the view lacks; repeat it meanwhile. Like Refresh(), but if that keeps bringing no
   // news it goes through all the shard nodes, since a leader that stalls may have told only a few.
   virtual void Seek() = 0;

@@ -15,10 +15,11 @@ EncodedView::EncodedView(const View& view)
   request_.base = encoded_.outline.Coarse(kPiecesInRequest);
 }
 
-Bytes EncodedView::Answer(const GetViewRequest& request) const {
+Bytes EncodedView::Answer(const GetViewRequest& request, CutOverTimes cut_overs) const {
+  // Such a reader has no version to switch from.
   if (!request.base || request.base->pieces.empty() || request.base->pieces.size() > kPiecesInRequest)
     return whole_reply_;
-  return Encode(GetViewReply{.patch = MakePatch(*request.base, encoded_)});
+  return Encode(GetViewReply{.patch = MakePatch(*request.base, encoded_), .cut_overs = std::move(cut_overs)});
 }
 
 Result<GetViewReply> EncodedView::Complete(GetViewReply reply) const {

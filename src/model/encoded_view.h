@@ -13,7 +13,7 @@ class EncodedView {
   explicit EncodedView(const View& view);
 
   // For a server: the GetViewReply that gives this view.
-  Bytes Answer(const GetViewRequest& request) const;
+  Bytes Answer(const GetViewRequest& request, CutOverTimes cut_overs = {}) const;
 
   // For a reader that has this view: what to ask, and the reply with its patch turned into a view.
   const GetViewRequest& request() const { return request_; }

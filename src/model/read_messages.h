@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "base/number_set.h"
 #include "base/patch.h"
+#include "model/cut_over.h"
 #include "model/view.h"
 
 namespace sheaf {
@@ -64,7 +65,8 @@ struct GetViewReply {
   std::optional<BytePatch> patch;  // in its place, if the request gave a base
   // The known view outranks the server's. It may be a lost history's, so this answer does not confirm it.
   bool is_outranked = false;
-  SHEAF_FIELDS(view, patch, is_outranked)
+  CutOverTimes cut_overs;
+  SHEAF_FIELDS(view, patch, is_outranked, cut_overs)
 };
 
 // Asking also makes the router look for a newer view at once. Each number covers all models up to it
@@ -134,8 +136,9 @@ struct RouterHeartbeat {
   Revision revision;                    // as in RouterState
   uint64_t process = 0;                 // as in RouterState
   uint32_t level = kLowestServerLevel;  // its highest
+  uint32_t clients = 0;                 // as ClientCount gives it
   SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models, revision,
-               process, level)
+               process, level, clients)
 };
 
 }  // namespace sheaf

@@ -105,7 +105,8 @@ struct ShardReplyHeader {
   uint32_t crowded = 0;         // likewise: 1 if callers should spread over the replicas (see LoadMeter)
   RouterDelays router;
   Confirmation confirmation = Confirmation::kByHealth;  // not a flag, which readers of level 3 would refuse
-  std::array<uint32_t, 3> unused{};
+  uint32_t grace_ms = 0;  // roughly until readers switch to `newest_version`; its view says exactly
+  std::array<uint32_t, 2> unused{};
 
   ReplyDelays delays() const { return {waited_us, router}; }
   // `health` is that of the reply's frame.

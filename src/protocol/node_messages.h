@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/patch.h"
+#include "model/cut_over.h"
 #include "protocol/catalog_changes.h"
 
 namespace sheaf {
@@ -89,7 +90,8 @@ struct NodeUsage {
   uint64_t disk_bytes = 0;
   bool has_clients = false;        // that call it directly, and often
   std::set<uint32_t> read_models;  // as in RouterHeartbeat
-  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients, read_models)
+  uint32_t clients = 0;            // how many, as ClientCount gives it
+  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients, read_models, clients)
 };
 
 // What a node's witness record holds (shard/witness.h).
@@ -204,9 +206,10 @@ struct HeartbeatReply {
   // Of the nodes from which this one awaits rows, those that have been silent for long enough to lose a seat.
   std::set<std::string> absent_peers;
   bool witnesses_lost = false;  // so many are absent or wiped that none can be replaced
+  CutOverTimes cut_overs;
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
                catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers,
-               witnesses_lost)
+               witnesses_lost, cut_overs)
 };
 
 }  // namespace sheaf

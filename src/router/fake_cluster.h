@@ -29,7 +29,7 @@ class FakeNode {
     server_.Handle(kShardCall, kReadRight,
                    [this](const Bytes& call, const Responder& responder) { OnCall(call, responder); });
     server_.Handle(kGetView, kReadRight, [this](const Bytes&, const Responder& responder) {
-      responder.Reply(GetViewReply{shown_});
+      responder.Reply(GetViewReply{.view = shown_, .cut_overs = cut_overs_});
     });
     server_.AllowUnfounded({kGetView});
     SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok());
@@ -41,6 +41,10 @@ class FakeNode {
       view_ = view;
       if (hears_news) shown_ = view;
     });
+  }
+  // It requires none of these versions.
+  void SetCutOvers(const CutOverTimes& times) {
+    loop_.Call([&] { cut_overs_ = times; });
   }
   void SetFounding(Uid founding, std::vector<Uid> ancestors = {}) {
     security_.identity().SetFounding(founding, std::move(ancestors));
@@ -71,7 +75,8 @@ class FakeNode {
     if (!call.ok()) return responder.Fail(call.status());
     ids_asked += call->ids.size();
     const uint64_t newest = shown_.newest_number();
-    if (call->IsSuperseded(newest)) return responder.Send(call->SupersededReply(newest));
+    if (call->IsSuperseded(newest) && !cut_overs_.contains(newest))
+      return responder.Send(call->SupersededReply(newest));
     const VersionView* version = view_.Find(call->header.number);
     if (refuses || version == nullptr || version->manifest.identity != call->header.version)
       return responder.Fail({Code::kVersionUnavailable, "not held"});
@@ -101,6 +106,7 @@ class FakeNode {
 
   View view_;
   View shown_;
+  CutOverTimes cut_overs_;
   uint64_t held_version_ = 0;
   EventLoop loop_{"fake-node"};
   std::vector<std::pair<Responder, Bytes>> held_;

@@ -15,9 +15,11 @@ constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kLongestWaitForModel = 500ms;
 constexpr Duration kListRetryInterval = 5ms;
 
-Result<Bytes> ReplyTo(Engine& engine, ByteSpan payload, const Answer& answer) {
+Result<Bytes> ReplyTo(const ServedModel& model, ByteSpan payload, const Answer& answer) {
+  Engine& engine = model.engine;
+  const uint64_t newest = std::max(engine.warm_version(), model.news.newest());
   const auto header = Load<ShardCallHeader>(payload.data());
-  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, engine.warm_version()));
+  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, newest, model.news.grace_ms()));
   if ((header.flags & ShardCallHeader::kChecksums) == 0 || !answer.status().ok()) return reply;
   const std::shared_ptr<const View> view = engine.directory().view();
   const VersionView* version = view ? view->Find(header.number) : nullptr;
@@ -187,7 +189,9 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   if (const Status allowed = responder.models().Check(model.name); !allowed.ok())
     return responder.Fail(allowed);
   const bool vouches = model.engine.currency().Vouches(lease_, Now());
-  if (model.news.Supersedes(call)) return responder.Send(call.SupersededReply(model.news.newest()));
+  model.clients.Note(header, responder.connection_id());
+  if (call.IsSuperseded(model.news.required()))
+    return responder.Send(model.news.SendBack(call, model.news.newest()));
 
   const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
   PendingLookup lookup({.ids = call.ids,
@@ -204,9 +208,9 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   EventLoop::Current()->OfferPatience(lookup.patience);
   if (header.is_a_read()) model.reads.Note();
   Submit(model, vouches, std::move(lookup),
-         [this, &engine = model.engine, payload = std::move(payload), responder](const Answer& answer) {
+         [this, &model, payload = std::move(payload), responder](const Answer& answer) {
            if (answer.status().code() == Code::kOverloaded) security_.identity().NoteOverload();
-           const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(engine, payload, answer); });
+           const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(model, payload, answer); });
            reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
          });
 }
@@ -374,6 +378,7 @@ void Router::Beat() {
   heartbeat.revision = state.revision;
   heartbeat.process = process_;
   models_->ForEach([&](ServedModel& model) {
+    heartbeat.clients = std::max(heartbeat.clients, model.clients.count());
     if (model.serial != kDefaultModel && model.reads.InLastMinute(Now()))
       heartbeat.read_models.insert(model.serial);
   });

@@ -101,8 +101,10 @@ RouterState ServedModels::Follow() {
                     .revision = listing ? listing->revision : Revision()};
   ForEach([&](ServedModel& model) {
     const std::shared_ptr<const View> view = model.engine.directory().view();
-    model.news.Update(model.engine.warm_version(), Now());
-    state.version = std::min(state.version, view ? view->ReadyThrough(model.news.required()) : 0);
+    model.news.Update(model.engine.prepared_version(), model.engine.directory().cut_overs(), Now());
+    model.clients.Update(Now());
+    const uint64_t oldest_served = std::min(model.news.required(), model.engine.warm_version());
+    state.version = std::min(state.version, view ? view->ReadyThrough(oldest_served) : 0);
     if (view) state.revision = std::min(state.revision, view->revision);
     if (const uint64_t filled = model.engine.cache_upkeep().filled_version(); view && filled != 0)
       state.filled = std::min(state.filled, view->ReadyThrough(filled));
@@ -144,15 +146,20 @@ Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
   const bool is_served = With(request.model, [&](ServedModel& model) {
     const std::shared_ptr<const View> view = model.engine.directory().view();
     is_learning = is_learning && (!view || (!view->has_model() && view->published < listing->published));
-    if (!view || !request.IsOlderThan(*view)) return;
-    if (request.lists_models) return void(reply = Encode(GetViewReply{*view}));
+    const CutOverTimes cut_overs = model.engine.directory().cut_overs().Tell(Now());
+    if (!view || !request.IsOlderThan(*view)) {
+      if (reply.ok()) reply = Encode(GetViewReply{.cut_overs = cut_overs});
+      return;
+    }
+    if (request.lists_models)
+      return void(reply = Encode(GetViewReply{.view = *view, .cut_overs = cut_overs}));
     if (model.encoded_view.first != view) {
       View shown = *view;
       // The reader may lack the rights to them.
       shown.models.clear();
       model.encoded_view = {view, EncodedView(shown)};
     }
-    reply = model.encoded_view.second->Answer(request);
+    reply = model.encoded_view.second->Answer(request, cut_overs);
   });
   if (is_learning) return Error(Code::kUnavailable, "the router has yet to learn of that model");
   if (is_served || !listing || !request.IsOlderThan(*listing)) return reply;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/engine.h"
+#include "model/client_count.h"
 #include "model/encoded_view.h"
 #include "model/read_mark.h"
 #include "model/version_news.h"
@@ -29,6 +30,7 @@ struct ServedModel {
   Counter& asked_ids;
   ReadMark reads;
   VersionNews news;
+  ClientCount clients;
   Engine& engine;
   const std::unique_ptr<Engine> owned_engine;
   HotListService hot_lists;

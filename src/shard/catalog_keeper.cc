@@ -331,7 +331,7 @@ void CatalogKeeper::ShowView(const GetViewRequest& request, const ReplyTask& rep
   if (shown_ != known_) {
     waiting_readers_.emplace_back(request, reply);
   } else {
-    reply(view_->Answer(request));
+    reply(view_->Answer(request, cut_overs_.Tell(context_.host.Now())));
   }
 }
 

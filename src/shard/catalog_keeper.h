@@ -94,6 +94,9 @@ class CatalogKeeper {
   // See HeartbeatReply. Returns whether that is news.
   bool HoldAfter(uint64_t version);
   uint64_t hold_after() const { return hold_after_; }
+  // As the leader has named them.
+  CutOverPlan& cut_overs() { return cut_overs_; }
+  const CutOverPlan& cut_overs() const { return cut_overs_; }
 
   // The view of shown(), or null while that lags.
   std::shared_ptr<const ShownView> view() const { return shown_ == known_ ? view_ : nullptr; }
@@ -139,6 +142,7 @@ class CatalogKeeper {
   std::map<CopyKey, CatalogStamp> released_at_;  // the last catalog that said so, until a later one is stored
 
   uint64_t hold_after_ = 0;
+  CutOverPlan cut_overs_;
   Time write_at_ = kNever;
   Status unread_;
   DiskTraces traces_;  // while there is no catalog

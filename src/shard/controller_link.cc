@@ -167,6 +167,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 bool ControllerLink::Obey(const HeartbeatReply& reply) {
   if (catalogs_.foreign()) return false;
   if (reply.overdue != 0) overdue_ = reply.overdue;
+  catalogs_.cut_overs().Hear(reply.cut_overs, context_.host.Now());
   const Bytes to_witness =
       reply.to_witness_patch ? catalogs_.Patched(*reply.to_witness_patch) : reply.to_witness;
   const bool adopted = reply.catalog_patch ? catalogs_.Offer(*reply.catalog_patch, reply.checksums)

@@ -147,7 +147,8 @@ Status NodeAgent::MayShowView() const {
 std::optional<Bytes> NodeAgent::TryView(const Bytes& request) const {
   const auto view = view_.Read([](const std::shared_ptr<const ShownView>& shown) { return shown; });
   const Result<GetViewRequest> message = Decode<GetViewRequest>(request);
-  return view != nullptr && message.ok() ? std::optional(view->Answer(*message)) : std::nullopt;
+  if (view == nullptr || !message.ok()) return std::nullopt;
+  return view->Answer(*message, catalogs_.cut_overs().Tell(context_.host.Now()));
 }
 
 void NodeAgent::Declare() {
@@ -179,7 +180,8 @@ void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
   VersionNews& news = read_path_.news();
   const auto [required, due] = std::pair(news.required(), news.due());
   const Time now = context_.host.Now();
-  news.Update(newest, now, overdue);
+  news.Update(newest, catalogs_.cut_overs(), now, overdue);
+  read_path_.clients().Update(now);
   if (news.required() != required) link_.Nudge();
   if (news.due() != due && news.due() != kNever) context_.host.After(news.due() - now, [this] { Declare(); });
 }
@@ -370,7 +372,8 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.required = read_path_.news().required();
   heartbeat.leased = gossip_.leased();
   heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
-  heartbeat.usage.has_clients = read_path_.news().HasClients(context_.host.Now());
+  heartbeat.usage.clients = read_path_.clients().count();
+  heartbeat.usage.has_clients = heartbeat.usage.clients > 0;
   heartbeat.usage.read_models = read_path_.models().ReadInLastMinute(context_.host.Now());
   exports_.AddModels(heartbeat.usage.read_models);
   if (holdings_ == nullptr) {

@@ -100,7 +100,7 @@ class NodeAgent {
   CatalogStamp joined_;  // the last catalog that the witness was told of
   ControllerLink link_;
   Gossip gossip_;
-  ReadPath read_path_;
+  ReadPath read_path_{Random(Checksum(context_.name())).Fraction()};
   ReadMostly<std::shared_ptr<const ShownView>> view_;
   DraftInlets inlets_;
   CopySource source_{read_path_};

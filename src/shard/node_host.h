@@ -37,7 +37,7 @@ class NodeHost {
 
   virtual ~NodeHost() = default;
 
-  virtual Time Now() const = 0;
+  virtual Time Now() const = 0;  // for any thread
   virtual void After(Duration delay, Task task) = 0;
 
   // Runs `work` on the lane, then `done`. A lane's `done` tasks keep the order of its jobs.

@@ -23,9 +23,10 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
 
 }  // namespace
 
-Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, bool crowded, const ModelScope& scope) const {
+Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, bool crowded, const ModelScope& scope,
+                               uint64_t connection) const {
   if (call.empty()) return Bytes();
-  Result<Bytes> reply = Gather(call, waited, crowded, scope);
+  Result<Bytes> reply = Gather(call, waited, crowded, scope, connection);
   (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
   return reply;
 }
@@ -43,8 +44,8 @@ std::vector<CopyKey> ReadPath::TakeDamaged() {
   return keys;
 }
 
-Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded,
-                               const ModelScope& scope) const {
+Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded, const ModelScope& scope,
+                               uint64_t connection) const {
   SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
   const ShardCallHeader& asked = call.header;
   if (asked.remaining_us != 0 && waited > std::chrono::microseconds(asked.remaining_us))
@@ -53,7 +54,8 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded,
   news.newest = news_.newest();  // read second, so that it is no lower
   const Status admitted = models_.Admit(asked, scope, news);
   if (admitted.code() == Code::kPermissionDenied) return admitted;
-  if (news_.Supersedes(call, news.newest, news.required)) return call.SupersededReply(news.newest);
+  clients_.Note(asked, connection);
+  if (call.IsSuperseded(news.required)) return news_.SendBack(call, news.newest);
   SHEAF_TRY(admitted);
   const ShardStore* store = store_.load(std::memory_order_acquire);
   const CopyHandle copy = store == nullptr ? nullptr : store->Find({asked.version, asked.shard});
@@ -67,6 +69,7 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded,
   *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news.newest);
   reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
   reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
+  reply.as<ShardReplyHeader>()->grace_ms = news_.grace_ms();
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);
   if (!copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses)) {
     return NoteDamaged(copy->key());

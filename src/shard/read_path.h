@@ -7,6 +7,7 @@
 #include <set>
 #include <vector>
 
+#include "model/client_count.h"
 #include "model/version_news.h"
 #include "shard/miss_check.h"
 #include "shard/model_index.h"
@@ -21,11 +22,14 @@ namespace sheaf {
 // published. Only a caller whose rights leave out some models must wait until the node knows whose it is.
 class ReadPath {
  public:
+  // `turn` is as for VersionNews.
+  explicit ReadPath(double turn = 0) : news_(turn) {}
+
   // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
   // call is refused too, and so is one that has `waited` past its deadline. An empty call is a probe, and
   // gets an empty reply. One that meets damaged memory gets kCorrupt. `call` must be 8-byte aligned.
   Result<Bytes> Answer(ByteSpan call, Duration waited = {}, bool crowded = false,
-                       const ModelScope& scope = {}) const;
+                       const ModelScope& scope = {}, uint64_t connection = 0) const;
 
   // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
   void Serve(const ShardStore* store) { store_.store(store, std::memory_order_release); }
@@ -42,12 +46,15 @@ class ReadPath {
   // It rides on every reply.
   VersionNews& news() { return news_; }
   const VersionNews& news() const { return news_; }
+  ClientCount& clients() const { return clients_; }
 
  private:
-  Result<Bytes> Gather(ByteSpan payload, Duration waited, bool crowded, const ModelScope& scope) const;
+  Result<Bytes> Gather(ByteSpan payload, Duration waited, bool crowded, const ModelScope& scope,
+                       uint64_t connection) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;
   VersionNews news_;
+  mutable ClientCount clients_;
   MissCheck misses_;
   ModelIndex models_;
   ShardMetrics metrics_ = ShardMetrics::Get();

@@ -155,7 +155,8 @@ void ShardServer::AddRoutes() {
         thread_local LoadMeter meter;
         const Duration waited = responder.waited();
         const bool crowded = meter.IsCrowded(EventLoop::Current()->turn_began(), ThreadCpuTime);
-        Respond(responder, reads.Answer(call, waited, crowded, responder.models()));
+        Respond(responder,
+                reads.Answer(call, waited, crowded, responder.models(), responder.connection_id()));
       },
       serving);
   // A reader's connection may begin with this.

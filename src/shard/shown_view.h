@@ -22,17 +22,18 @@ class ShownView {
   uint64_t current() const { return current_; }
 
   // The reply to kGetView.
-  Bytes Answer(const GetViewRequest& request) const {
+  Bytes Answer(const GetViewRequest& request, const CutOverTimes& cut_overs) const {
     const Revision revision = catalog_->stamp.view_revision();
     if (!request.IsOlderThan(revision, current_))
-      return Encode(GetViewReply{.is_outranked = request.IsNewerThan(revision, current_)});
+      return Encode(
+          GetViewReply{.is_outranked = request.IsNewerThan(revision, current_), .cut_overs = cut_overs});
     // Anyone can make up names, so those views are not kept.
     if (!catalog_->HasModel(request.model)) return Make(request).Answer(request);
     std::unique_lock lock(mutex_);
     std::optional<EncodedView>& view = views_[{request.model, request.lists_models}];
     if (!view) view.emplace(Make(request));
     lock.unlock();
-    return view->Answer(request);
+    return view->Answer(request, cut_overs);
   }
 
  private:

@@ -40,6 +40,8 @@ void Leader::Publish() {
     if (world_.network.Reaches(process, node->process)) node->held_through = number;
   }
   decided_at_ = world_.simulator.now();
+  if (number % 3 != 0)
+    world_.catalog->cut_overs->Hear({{number, CutOverPlan::kLongestGrace / 1us}}, decided_at_);
   older_terms_end_ = kNever;
   world_.Disturb("version ", number, " is published");
   world_.simulator.Count("events: publishes");

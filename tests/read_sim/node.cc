@@ -12,7 +12,7 @@ constexpr Duration kGatherPerRow = 22ns;
 
 void Node::Learn(const CatalogPtr& catalog, uint64_t overdue, Time now) {
   if (!catalog_ || catalog->sequence > catalog_->sequence) catalog_ = catalog;
-  news_.Update(catalog_->routes.released, now, overdue);
+  news_.Update(catalog_->routes.released, *catalog_->cut_overs, now, overdue);
 }
 
 Health Node::HealthAt(Time now) const {
@@ -28,7 +28,7 @@ void Node::OnCall(const Bytes& payload, Time arrived, uint64_t /*caller*/, Respo
   if (began - arrived > asked.remaining_us * 1us)
     return respond(Status(Code::kDeadlineExceeded, "it was read too late"), 0);
   if (catalog_->WasDropped(asked.model)) return respond(RemovedError(asked.number), 0);
-  if (news_.Supersedes(call)) return respond(call.SupersededReply(news_.newest()), 0);
+  if (call.IsSuperseded(news_.required())) return respond(call.SupersededReply(news_.newest()), 0);
   const VersionPtr version = catalog_->routes.Find({.number = asked.number, .identity = asked.version});
   if (!version || asked.shard != shard || asked.number > held_through)
     return respond(Status(Code::kVersionUnavailable, "not held"), 0);
@@ -44,6 +44,7 @@ Bytes Node::Gather(const ShardCall& call, const VersionRoutes& version, Duration
   *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call.header, news_.newest());
   reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
   reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
+  reply.as<ShardReplyHeader>()->grace_ms = news_.grace_ms();
   auto* const rows = reply.as<uint64_t>(sizeof(ShardReplyHeader));
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + call.ids.size_bytes());
   size_t i = 0;

@@ -30,8 +30,8 @@ void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond
     const bool is_gone = catalog()->WasDropped(header.model) && !currency().IsCutOff(now());
     return respond(is_gone ? RemovedError(header.number) : UnservedModelError(), 0);
   }
-  if (!world_.scenario.leases) news_.Update(reader_.warm_version(), now(), reader_.warm_version());
-  if (news_.Supersedes(call)) return respond(call.SupersededReply(news_.newest()), 0);
+  if (!world_.scenario.leases) news_.Update(reader_.warm_version(), {}, now());
+  if (call.IsSuperseded(news_.required())) return respond(call.SupersededReply(news_.newest()), 0);
   PendingLookup lookup({.ids = call.ids,
                         .deadline = header.remaining_us * 1us,
                         .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
@@ -75,7 +75,7 @@ void Router::OnTerms(Time sent, const LeaseTerms& terms) {
 
 void Router::UpdateHealth() {
   identity_.pauses().Beat(now());
-  news_.Update(reader_.warm_version(), now());
+  news_.Update(reader_.warm_version(), *catalog()->cut_overs, now());
   lease_.Update(state(), catalog()->routes.released, now());
   const Health health = currency().HealthOf(lease_, now());
   if (health == Health::kInDoubt) identity_.doubted_at() = now();

@@ -1,6 +1,5 @@
 #include "read_sim/views.h"
 
-#include "model/version_news.h"
 #include "read_sim/router.h"
 
 namespace sheaf::read_sim {
@@ -29,14 +28,16 @@ Views::Views(World& world, const Process& process, bool in_router, bool polls_ro
   });
 }
 
-void Views::OnNewer(const std::string& address, bool awaited) {
-  if (!world_.scenario.leases) return Seek();
-  const auto teller = static_cast<PeerId>(std::stoul(address));
-  if (awaited || in_router_) return Ask(teller);
+void Views::FetchFrom(const std::string& address) {
+  world_.scenario.leases ? Ask(static_cast<PeerId>(std::stoul(address))) : Seek();
+}
+
+void Views::OnNewer(const std::string& address, Duration grace) {
+  if (!world_.scenario.leases || in_router_) return FetchFrom(address);
   if (std::exchange(is_fetching_, true)) return;
-  process_.Later(world_.simulator.Between(0ns, VersionNews::kLongestFetchDelay), [this, teller] {
+  process_.Later(world_.simulator.Between(0ns, grace), [this, address] {
     is_fetching_ = false;
-    Ask(teller);
+    FetchFrom(address);
   });
 }
 

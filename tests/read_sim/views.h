@@ -17,7 +17,8 @@ class Views final : public ViewSource {
   // `listener` may be given a catalog that it has, or an older one.
   Views(World& world, const Process& process, bool in_router, bool polls_routers, Listener listener);
 
-  void OnNewer(const std::string& address, bool awaited) override;
+  void FetchFrom(const std::string& address) override;
+  void OnNewer(const std::string& address, Duration grace) override;
   void Seek() override;
   void Refresh() override;
   void FindNodes() override {}

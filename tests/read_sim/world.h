@@ -8,6 +8,7 @@
 
 #include "batch/routes.h"
 #include "calls/hedged_caller.h"
+#include "model/cut_over.h"
 #include "model/shard_call.h"
 #include "read_sim/machine.h"
 
@@ -45,7 +46,9 @@ struct Ids {
 struct Catalog {
   uint64_t sequence = 0;
   uint32_t model = 1;  // the serial of the last to have the name
-  Routes routes;       // each reader has a turn and an order of routers of its own
+  // The leader's. All servers share it, as if its word took no time.
+  std::shared_ptr<CutOverPlan> cut_overs = std::make_shared<CutOverPlan>();
+  Routes routes;  // each reader has a turn and an order of routers of its own
 
   bool Has(uint32_t serial) const { return serial == model && routes.has_model; }
   bool WasDropped(uint32_t serial) const { return serial <= model && !Has(serial); }

@@ -22,6 +22,7 @@ class NodeDiskTest : public NodeTest {
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
       HeartbeatReply answer{
           .session = 1, .promise = Ballot{1, 0}, .vouches = has_proof_, .held_ms = held_ / 1ms};
+      answer.cut_overs = cut_overs_;
       if (heartbeat.known != control_.catalog.stamp) answer.catalog = Encode(control_.catalog);
       if (heartbeat.node.info.name != "a" || journey_ == 0ms) return reply(Encode(answer));
       leads_ = false;
@@ -74,6 +75,7 @@ class NodeDiskTest : public NodeTest {
 
   bool leads_ = true;
   bool has_proof_ = true;
+  CutOverTimes cut_overs_;
   Duration held_{};                   // how much of the journey the leader says that it held a heartbeat
   Duration journey_{};                // if set, the next answer to a takes this long, and is the last
   std::map<std::string, Uid> disks_;  // of the witness records
@@ -347,6 +349,7 @@ TEST_F(NodeDiskTest, ANodeWithNoLeaderSaysThatItIsCutOffUntilItsHungDiskLetsItSh
 }
 
 TEST_F(NodeDiskTest, SoDoesOneThatLearnsOfItFromTheLeaderThatEndsItsAbsence) {
+  cut_overs_ = {{2, UINT32_MAX}};
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));
   Seal(ChangeKind::kReplace, CountingRows(10, 200));
@@ -355,7 +358,8 @@ TEST_F(NodeDiskTest, SoDoesOneThatLearnsOfItFromTheLeaderThatEndsItsAbsence) {
   const ShardCall call{.header = {.flags = ShardCallHeader::kIfCurrent, .number = 1}};
   bool gave_grace = false;
   for (Duration time{}; time < 5s; time += 10ms) {
-    simulator_.After(life_, time, [&] { gave_grace |= !news.Supersedes(call) && news.newest() == 2; });
+    simulator_.After(life_, time,
+                     [&] { gave_grace |= !call.IsSuperseded(news.required()) && news.newest() == 2; });
   }
   simulator_.RunFor(1s);
   control_.Publish();
@@ -386,14 +390,20 @@ TEST_F(NodeDiskTest, SoDoesOneThatLearnsOfItFromALeaderWithoutProof) {
 }
 
 TEST_F(NodeDiskTest, ANodeWithNoLeaderGivesItsClientsNoGrace) {
+  cut_overs_ = {{2, UINT32_MAX}};
+  StartLeader();
   StartNodes();
+  simulator_.RunFor(kAmpleTime);
+  leads_ = false;
+  simulator_.RunFor(kAmpleTime);
   Publish(ChangeKind::kReplace, CountingRows(10, 100));
   Seal(ChangeKind::kReplace, CountingRows(10, 200));
   const VersionNews& news = nodes_[0]->agent().read_path().news();
   const ShardCall call{.header = {.flags = ShardCallHeader::kIfCurrent, .number = 1}};
   bool gave_grace = false;
   for (Duration time{}; time < 5s; time += 10ms) {
-    simulator_.After(life_, time, [&] { gave_grace |= !news.Supersedes(call) && news.newest() == 2; });
+    simulator_.After(life_, time,
+                     [&] { gave_grace |= !call.IsSuperseded(news.required()) && news.newest() == 2; });
   }
   simulator_.RunFor(1s);
   control_.Publish();

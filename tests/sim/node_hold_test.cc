@@ -1,4 +1,4 @@
-// What a node says when a leader ends its hold on a version.
+// What a node says when a leader ends its hold on a version, or names the moment of a cut-over.
 #include "sim/test_nodes.h"
 
 namespace sheaf::sim {
@@ -40,6 +40,32 @@ TEST_F(NodeHoldTest, TheFirstVouchingAnswerMayBothEndAHoldAndBringAVersionThatTh
   simulator_.RunFor(kAmpleTime);
   EXPECT_EQ(news.required(), 3);
   EXPECT_EQ(nodes_[0]->health(), Health::kServing);
+}
+
+TEST_F(NodeHoldTest, AReplicaThatNobodyCallsSendsNoHedgeBackBeforeTheMomentAndPassesThatOn) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  answer_.vouches = true;
+  StartLeader();
+  Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  simulator_.RunFor(kAmpleTime);
+  const NodeAgent& agent = nodes_[0]->agent();
+  const auto ask = [&](const GetViewRequest& request) {
+    return *Decode<GetViewReply>(agent.TryView(Encode(request)).value_or(Bytes()));
+  };
+  const EncodedView known(ask({}).view.value_or(View()));
+
+  answer_.cut_overs = {{2, 1'500'000}};
+  control_.Publish();
+  std::ignore = control_.News();
+  const VersionNews& news = agent.read_path().news();
+  ASSERT_TRUE(simulator_.RunUntil(kAmpleTime, [&] { return news.newest() == 2; }));
+  const Duration left = ask(known.request()).cut_overs[2] * 1us;
+  EXPECT_GT(left, 1s);
+  simulator_.RunFor(left);
+  EXPECT_EQ(news.required(), 1);
+  simulator_.RunFor(CutOverPlan::kMostSlack + 50ms);
+  EXPECT_EQ(news.required(), 2);
 }
 
 }  // namespace
