@@ -97,7 +97,8 @@ void PendingBatch::StartCalls(Time now) {
     const uint32_t number = unstarted_.back();
     Call& call = calls_[number];
     call.payload = batch_->Encode(number, TimeFor(call.shard, latest_deadline_ - now), patience_);
-    bytes_awaited_ += batch_->RowBytesOf(number);
+    call.reply_bytes = batch_->RowBytesOf(number);
+    bytes_awaited_ += call.reply_bytes;
     Start(call, now);
   }
 }
