@@ -10,11 +10,11 @@ constexpr double kBytesCopiedPerNs = 10;
 constexpr size_t kPacketBytes = 1448;
 constexpr Duration kRetransmissionTimeout = 200ms;
 
-Duration WorkFor(size_t bytes) {
+}  // namespace
+
+Duration Network::WorkFor(size_t bytes) {
   return kMessageWork + Duration(static_cast<int64_t>(static_cast<double>(bytes) / kBytesCopiedPerNs));
 }
-
-}  // namespace
 
 void Machine::Run(const sim::LifeHandle& life, Task task) {
   ready_.emplace_back(life, std::move(task));
@@ -46,19 +46,19 @@ Time Machine::Transmit(size_t bytes) {
   return link_busy_until_ = std::max(link_busy_until_, now()) + sending;
 }
 
-void Network::Send(const Process& from, const Process& to, Time& stream, size_t bytes,
-                   std::function<void(Time)> task) {
+void Network::Send(Thread from, Thread to, Time& stream, size_t bytes, std::function<void(Time)> task) {
   from.machine->Spend(WorkFor(bytes));
-  Time left = from.machine->Transmit(bytes) + from.lag;
-  for (Duration wait = kRetransmissionTimeout; left < CutUntil(from, to); wait *= 2) left += wait;
+  Time left = from.machine->Transmit(bytes) + from.process.lag;
+  for (Duration wait = kRetransmissionTimeout; left < CutUntil(from.process, to.process); wait *= 2)
+    left += wait;
   const Duration flight = simulator_.Between(scenario_.round_trip / 2, scenario_.round_trip * 5 / 8);
   stream = std::max(stream, left + flight + RecoveryFromLosses(bytes));
   Task receive = [machine = to.machine, bytes, arrived = stream, task = std::move(task)] {
     machine->Spend(WorkFor(bytes));
     task(arrived);
   };
-  simulator_.After(to.life, stream - simulator_.now(), [&to, receive = std::move(receive)]() mutable {
-    to.machine->Run(to.life, std::move(receive));
+  simulator_.After(to.process.life, stream - simulator_.now(), [to, receive = std::move(receive)]() mutable {
+    to.machine->Run(to.process.life, std::move(receive));
   });
 }
 

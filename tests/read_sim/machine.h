@@ -46,14 +46,21 @@ struct Process {
   Duration lag{};  // added to all that it sends
 };
 
+// Where some of a process's work is done.
+struct Thread {
+  const Process& process;
+  Machine* machine = process.machine;
+};
+
 class Network {
  public:
   Network(sim::Simulator& simulator, const Scenario& scenario) : simulator_(simulator), scenario_(scenario) {}
 
+  // What a message costs each side.
+  static Duration WorkFor(size_t bytes);
   // From a task of `from`. Messages of one `stream`, which is when its last one arrives, stay in order.
   // `task` is told when the message reached the machine.
-  void Send(const Process& from, const Process& to, Time& stream, size_t bytes,
-            std::function<void(Time)> task);
+  void Send(Thread from, Thread to, Time& stream, size_t bytes, std::function<void(Time)> task);
   // A small message that costs nothing, and is lost in a cut.
   void Post(const Process& from, const Process& to, Task task);
 

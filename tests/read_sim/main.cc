@@ -18,6 +18,9 @@ struct Flags {
   uint32_t length_ms = 4000;
   uint32_t round_trip_us = 100;
   uint32_t router_lag_us = 0;
+  uint32_t wake_us = 0;
+  uint32_t stall_ms = 200;
+  uint32_t shards = 0;
   double link_gbit = 0;
   double capacity = 0;
   double load = 0.5;
@@ -27,9 +30,10 @@ Status Run(const Flags& flags) {
   const std::map<std::string, LookupPath> paths = {
       {"auto", LookupPath::kAuto}, {"routers", LookupPath::kRouters}, {"direct", LookupPath::kDirect}};
   const std::map<std::string, Trouble> troubles = {
-      {"none", Trouble::kNone},   {"plain", Trouble::kPlain},
-      {"gusty", Trouble::kGusty}, {"silent-shard", Trouble::kSilentShard},
-      {"surge", Trouble::kSurge}, {"doubt", Trouble::kDoubt}};
+      {"none", Trouble::kNone},     {"plain", Trouble::kPlain},
+      {"gusty", Trouble::kGusty},   {"silent-shard", Trouble::kSilentShard},
+      {"surge", Trouble::kSurge},   {"doubt", Trouble::kDoubt},
+      {"stalls", Trouble::kStalls}, {"death", Trouble::kDeath}};
   if (!paths.contains(flags.path) || !troubles.contains(flags.trouble))
     return Error(Code::kInvalidArgument, "no such path or trouble; see --help");
   Scenario scenario = flags.scenario;
@@ -39,6 +43,9 @@ Status Run(const Flags& flags) {
   scenario.length = flags.length_ms * 1ms;
   scenario.round_trip = flags.round_trip_us * 1us;
   scenario.router_lag = flags.router_lag_us * 1us;
+  scenario.wake_work = flags.wake_us * 1us;
+  scenario.stall = flags.stall_ms * 1ms;
+  if (flags.shards != 0) scenario.plan = {.shards = flags.shards};
   scenario.link_bytes_per_s = flags.link_gbit * 1e9 / 8;
   const double capacity = flags.capacity > 0 ? flags.capacity : FindCapacity(scenario);
   scenario.rate = capacity * flags.load;
@@ -49,6 +56,8 @@ Status Run(const Flags& flags) {
       capacity, 100 * outcome.on_time_share,
       100 * static_cast<double>(outcome.refused) / static_cast<double>(outcome.offered),
       100 * outcome.hedge_share, outcome.p50_ms, outcome.p99_ms, outcome.p999_ms);
+  std::printf("worst 0.1 s %.1f%%  nodes %.0f us  ", 100 * outcome.worst_on_time_share,
+              outcome.node_us_per_lookup);
   std::printf("third quarter %.0f%% of capacity  last %.1f%%  fingerprint %s\n",
               100 * outcome.settled_on_time_rate / capacity, 100 * outcome.last_on_time_share,
               Cat(outcome.fingerprint).c_str());
@@ -65,10 +74,18 @@ int main(int argc, char** argv) {
       .Option("--rankers", &flags.scenario.rankers, "How many share the load")
       .Option("--routers", &flags.scenario.routers, "How many, each of one core")
       .Option("--shard-machines", &flags.scenario.shard_machines, "How many, each of one core")
+      .Option("--shards", &flags.shards, "So many in one lane, in place of 60 in three")
+      .Option("--node-threads", &flags.scenario.node_threads, "Of each shard node")
+      .Option("--wake-us", &flags.wake_us, "What a turn of a node's thread costs; with 0 it never dozes")
       .Option("--path", &flags.path, "auto, routers or direct")
       .Option("--plain-plan", &flags.scenario.plain_plan, "Hash every table over all the shards")
       .Option("--router-lag-us", &flags.router_lag_us, "Added to all that a router sends")
-      .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard, surge or doubt")
+      .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard, surge, doubt, stalls or death")
+      .Option("--stall-ms", &flags.stall_ms, "How long each of the stalls is")
+      .Option("--gusts", &flags.scenario.gusts, "Let the load come in gusts")
+      .Option("--mixed-sizes", &flags.scenario.mixed_sizes, "Make half of the lookups tiny, and a few large")
+      .Option("--large", &flags.scenario.large, "How many times the usual size those are")
+      .Option("--hiccups", &flags.scenario.hiccups, "Stop a server's processor twice a second")
       .Option("--surge", &flags.scenario.surge, "How many times the load a surge is")
       .Option("--deadline-ms", &flags.deadline_ms, "Of each lookup")
       .Option("--length-ms", &flags.length_ms, "Of the run, in simulated time")

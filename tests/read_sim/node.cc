@@ -10,6 +10,14 @@ constexpr Duration kGatherPerRow = 22ns;
 
 }  // namespace
 
+Node::Node(PeerId id, std::span<Machine* const> cores, Duration wake_work)
+    : shard(id / World::kReplicas), id_(id), wake_work_(wake_work) {
+  process.machine = cores.front();
+  for (Machine* core : cores) loops_.push_back({.machine = core});
+}
+
+Node::Loop& Node::LoopOf(uint64_t caller) { return loops_[Mix(Mix(caller) + id_) % loops_.size()]; }
+
 void Node::Learn(const CatalogPtr& catalog, uint64_t overdue, Time now) {
   if (!catalog_ || catalog->sequence > catalog_->sequence) catalog_ = catalog;
   news_.Update(catalog_->routes.released, *catalog_->cut_overs, now, overdue);
@@ -20,10 +28,38 @@ Health Node::HealthAt(Time now) const {
   return held_through < catalog_->routes.released ? Health::kBehind : Health::kServing;
 }
 
-void Node::OnCall(const Bytes& payload, Time arrived, uint64_t /*caller*/, Respond respond) {
+void Node::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) {
+  Loop& loop = LoopOf(caller);
+  Call call{payload, arrived, std::move(respond)};
+  if (wake_work_ == 0ns) return Serve(loop, call);
+  if (std::exchange(loop.life, process.life) != process.life) loop.unread.clear();
+  loop.unread.push_back(std::move(call));
+  if (loop.unread.size() > 1) return;
+  const Duration doze = std::max<Duration>(loop.dozes_until - loop.machine->now(), 0ns);
+  loop.machine->RunAfter(process.life, doze, [this, &loop] { TakeTurn(loop); });
+}
+
+void Node::TakeTurn(Loop& loop) {
+  const Time began = loop.machine->now();
+  loop.machine->Spend(wake_work_);
+  loop.worked += wake_work_;
+  for (const Call& call : std::exchange(loop.unread, {})) {
+    loop.dozes_until = loop.moderator.OnCall(began, PatienceOf(call.payload)).value_or(began);
+    Serve(loop, call);
+  }
+}
+
+Duration Node::worked() const {
+  Duration sum{};
+  for (const Loop& loop : loops_) sum += loop.worked;
+  return sum;
+}
+
+void Node::Serve(Loop& loop, const Call& waiting) {
+  const auto& [payload, arrived, respond] = waiting;
   const ShardCall call = *ShardCall::Parse(payload);
   const ShardCallHeader& asked = call.header;
-  const Time began = process.machine->now();
+  const Time began = loop.machine->now();
   if (!refusal.ok()) return respond(refusal, 0);
   if (began - arrived > asked.remaining_us * 1us)
     return respond(Status(Code::kDeadlineExceeded, "it was read too late"), 0);
@@ -32,10 +68,10 @@ void Node::OnCall(const Bytes& payload, Time arrived, uint64_t /*caller*/, Respo
   const VersionPtr version = catalog_->routes.Find({.number = asked.number, .identity = asked.version});
   if (!version || asked.shard != shard || asked.number > held_through)
     return respond(Status(Code::kVersionUnavailable, "not held"), 0);
-  const bool crowded = meter_.IsCrowded(began, [&] { return worked_; });
-  process.machine->Spend(kGatherPerRow * RealRowsOf(call));
+  const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.worked; });
+  loop.machine->Spend(kGatherPerRow * RealRowsOf(call));
   respond(Gather(call, *version, began - arrived, crowded), RealRowsOf(call));
-  worked_ += process.machine->now() - began;
+  loop.worked += Network::WorkFor(RealRowsOf(call) * sizeof(uint64_t)) + (loop.machine->now() - began);
 }
 
 // An ID of another shard comes out missing, which the ranker's check finds.

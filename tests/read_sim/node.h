@@ -3,14 +3,17 @@
 
 #include "model/load_meter.h"
 #include "model/version_news.h"
+#include "net/wake_moderator.h"
 #include "read_sim/world.h"
 
 namespace sheaf::read_sim {
 
 class Node final : public Server {
  public:
-  explicit Node(uint32_t own_shard) : shard(own_shard) {}
+  // It has a serving thread on each of the `cores`. See Scenario::wake_work.
+  Node(PeerId id, std::span<Machine* const> cores, Duration wake_work);
 
+  Thread ThreadOf(uint64_t caller) override { return {process, LoopOf(caller).machine}; }
   void OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) override;
   Health HealthAt(Time now) const override;
   const CatalogPtr& catalog() const override { return catalog_; }
@@ -18,6 +21,7 @@ class Node final : public Server {
   // Unless it has a newer catalog. Versions up to `overdue` get no grace.
   void Learn(const CatalogPtr& catalog, uint64_t overdue, Time now);
   uint64_t required() const { return news_.required(); }
+  Duration worked() const;
 
   const uint32_t shard;
   uint64_t held_through = 0;  // it has the rows of the retained versions up to this one
@@ -25,12 +29,31 @@ class Node final : public Server {
   Status refusal;  // of every call, if it is not ok
 
  private:
+  struct Call {
+    Bytes payload;
+    Time arrived;
+    Respond respond;
+  };
+  struct Loop {
+    Machine* machine;
+    sim::LifeHandle life;  // to which the unread calls were sent
+    std::vector<Call> unread;
+    WakeModerator moderator;
+    Time dozes_until;
+    LoadMeter meter;
+    Duration worked{};
+  };
+
+  Loop& LoopOf(uint64_t caller);
+  void TakeTurn(Loop& loop);
+  void Serve(Loop& loop, const Call& waiting);
   Bytes Gather(const ShardCall& call, const VersionRoutes& version, Duration waited, bool crowded) const;
 
   CatalogPtr catalog_;
   VersionNews news_;
-  LoadMeter meter_;
-  Duration worked_{};
+  const PeerId id_;
+  const Duration wake_work_;
+  std::vector<Loop> loops_;
 };
 
 }  // namespace sheaf::read_sim

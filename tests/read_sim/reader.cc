@@ -223,19 +223,20 @@ void Reader::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
     if (call.empty()) return SendReply(peer, generation, attempt, Bytes(), 0);
     server.OnCall(call, arrived, turn_, std::bind_front(&Reader::SendReply, this, peer, generation, attempt));
   };
-  world_.network.Send(process_, server.process, links_[peer].outgoing,
+  world_.network.Send({process_}, server.ThreadOf(turn_), links_[peer].outgoing,
                       kHeaderBytes + (rows * sizeof(uint64_t)), receive);
 }
 
 // On the server's processor.
 void Reader::SendReply(PeerId peer, uint32_t generation, uint64_t attempt, const Result<Bytes>& reply,
                        size_t rows) {
-  const Server& server = *world_.servers[peer];
+  Server& server = *world_.servers[peer];
+  const Thread thread = server.ThreadOf(turn_);
   const Frame frame{.header = {.code = reply.status().code(), .call = attempt},
                     .payload = reply.ok() ? *reply : Bytes::Copy(AsBytes(reply.status().message())),
-                    .health = server.HealthAt(server.process.machine->now()),
+                    .health = server.HealthAt(thread.machine->now()),
                     .reason = reply.status().reason()};
-  world_.network.Send(server.process, process_, links_[peer].incoming, kHeaderBytes + (rows * kRealRowBytes),
+  world_.network.Send(thread, {process_}, links_[peer].incoming, kHeaderBytes + (rows * kRealRowBytes),
                       [=, this](Time /*arrived*/) {
                         if (generation != links_[peer].generation) return;
                         process_.machine->Spend(kRoutingPerRow * rows);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "read_sim/node.h"
 #include "read_sim/trouble.h"
 
 namespace sheaf::read_sim {
@@ -43,6 +44,10 @@ class Run {
     uint64_t floor = 0;
     Reader reader;
   };
+  struct Tenth {
+    double offered = 0;
+    double on_time = 0;
+  };
   struct Asked {
     Ids ids;
     Time at;
@@ -56,16 +61,16 @@ class Run {
 
   double RateAt(Time time) const {
     if (scenario().trouble == Trouble::kSurge && IsInMiddle(time)) return scenario().rate * scenario().surge;
-    if (scenario().trouble != Trouble::kGusty) return scenario().rate;
+    if (scenario().trouble != Trouble::kGusty && !scenario().gusts) return scenario().rate;
     const double share = Seconds(kGustLength) / Seconds(kGustPeriod);
     const bool gusts = time >= start_ && (time - start_) % kGustPeriod < kGustLength;
     return scenario().rate * (gusts ? kGustFactor : (1 - (kGustFactor * share)) / (1 - share));
   }
 
   uint32_t DrawDenseIds() {
-    if (scenario().trouble != Trouble::kGusty) return kDenseIds;
+    if (scenario().trouble != Trouble::kGusty && !scenario().mixed_sizes) return kDenseIds;
     const uint32_t draw = world_.simulator.random().Below(20);
-    if (draw == 0) return 5 * kDenseIds;
+    if (draw == 0) return scenario().large * kDenseIds;
     return draw <= 10 ? 1 : kDenseIds;
   }
 
@@ -103,6 +108,9 @@ class Run {
     refused_ += answer.status().code() == Code::kOverloaded ? 1 : 0;
     offered_.at(QuarterOf(asked.at)) += 1;
     on_time_.at(QuarterOf(asked.at)) += on_time ? 1 : 0;
+    Tenth& tenth = tenths_[(asked.at - start_) / 100ms];
+    tenth.offered += 1;
+    tenth.on_time += on_time ? 1 : 0;
   }
 
   void Check(const Asked& asked, const Answer& answer) {
@@ -130,6 +138,11 @@ class Run {
     outcome.p999_ms = quantile(0.999);
     outcome.settled_on_time_rate = on_time_[2] / Seconds(scenario().length / 4);
     outcome.last_on_time_share = on_time_[3] / offered_[3];
+    outcome.worst_on_time_share = 1;
+    for (const auto& [number, tenth] : tenths_)
+      outcome.worst_on_time_share = std::min(outcome.worst_on_time_share, tenth.on_time / tenth.offered);
+    for (const auto& node : world_.nodes)
+      outcome.node_us_per_lookup += Seconds(node->worked()) * 1e6 / offered;
     return outcome;
   }
 
@@ -142,6 +155,7 @@ class Run {
   std::vector<double> latencies_ms_;
   std::array<double, 4> offered_{};  // by quarter
   std::array<double, 4> on_time_{};
+  std::map<int64_t, Tenth> tenths_;  // of a second
 };
 
 }  // namespace

@@ -24,6 +24,10 @@ enum class Trouble : uint8_t {
   kSurge,
   // For the middle half of the run, every node says that it is cut off.
   kDoubt,
+  // Every server pauses for `stall`, at each quarter of the run.
+  kStalls,
+  // In the middle of the run the first replica of shard 0 is killed, and is silent while its memory is freed.
+  kDeath,
 };
 
 // 60 shards of three replicas. A lookup stands for 4,000 rows of 64 bytes from one of three lanes of ten
@@ -40,11 +44,19 @@ struct Scenario {
   Duration router_lag{};        // added to all that a router sends
   uint32_t routers = 4;         // of one thread, each with a core and a link
   uint32_t shard_machines = 8;  // likewise; the shard nodes share them
+  uint32_t node_threads = 1;
+  Duration wake_work{};         // if any, a node's thread dozes as in production, and pays this for each turn
   double link_bytes_per_s = 0;  // what a server's machine can send; 0 for any amount
   Duration round_trip = 100us;
   double packet_loss = 0;
   Trouble trouble = Trouble::kNone;
   double surge = 4;
+  Duration stall = 200ms;
+  // These go with any trouble, and kGusty implies the first two.
+  bool gusts = false;
+  bool mixed_sizes = false;  // half of the lookups are tiny, and one in twenty is `large` times the usual
+  uint32_t large = 5;
+  bool hiccups = false;  // twice a second, a server's processor stops for 15 to 50 ms
   // News of versions travels, and servers need a Leader's leases. Otherwise every server knows at once.
   bool leases = false;
 };
@@ -55,6 +67,8 @@ struct Outcome {
   uint64_t offered = 0;
   uint64_t refused = 0;  // as overloaded
   double on_time_share = 0;
+  double worst_on_time_share = 0;  // of the lookups made in any tenth of a second
+  double node_us_per_lookup = 0;
   double hedge_share = 0;
   double p50_ms = 0;  // a miss is infinitely late
   double p99_ms = 0;

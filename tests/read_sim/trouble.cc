@@ -21,9 +21,15 @@ class Schedule {
   PeerId AnyReplicaOf(uint32_t shard) { return (shard * World::kReplicas) + Below(World::kReplicas); }
   uint32_t Below(uint32_t size) { return world_.simulator.random().Below(size); }
 
-  void Pause(Duration time, PeerId server) {
-    At(time, [&world = world_, &process = ProcessOf(server)] {
-      process.life->paused_until = world.simulator.now() + kPause;
+  void Pause(Duration time, PeerId server, Duration length = kPause) {
+    At(time, [&world = world_, &process = ProcessOf(server), length] {
+      process.life->paused_until = world.simulator.now() + length;
+    });
+  }
+  void Kill(Duration time, PeerId server) {
+    At(time, [&world = world_, &process = ProcessOf(server), server] {
+      process.life->alive = false;
+      for (Reader* reader : world.readers) reader->OnReset(server);
     });
   }
   void Cut(Duration time, PeerId server, Duration length) {
@@ -43,10 +49,7 @@ void AddPlain(Schedule& plan, World& world) {
   plan.Pause(plan.Percent(10), world.simulator.Pick(world.catalog->routes.routers));
   const PeerId victim = plan.AnyReplicaOf(0);
   Process& process = plan.ProcessOf(victim);
-  plan.At(plan.Percent(25), [&world, &process, victim] {
-    process.life->alive = false;
-    for (Reader* reader : world.readers) reader->OnReset(victim);
-  });
+  plan.Kill(plan.Percent(25), victim);
   plan.At(plan.Percent(75), [&process] { process.life = sim::NewLife("restarted"); });
   plan.Cut(plan.Percent(42), plan.AnyReplicaOf(DenseShards(world) - 1), plan.Percent(35));
   for (const int share : {17, 33, 50, 83}) plan.At(plan.Percent(share), [&world] { world.Publish(); });
@@ -70,6 +73,22 @@ void AddDoubt(Schedule& plan, const World& world) {
   }
 }
 
+void AddStalls(Schedule& plan, const World& world) {
+  for (const int share : {25, 50, 75}) {
+    for (PeerId server = 0; server < world.servers.size(); ++server)
+      plan.Pause(plan.Percent(share), server, world.scenario.stall);
+  }
+}
+
+void AddHiccups(Schedule& plan, World& world) {
+  for (Duration time = 200ms; time < world.scenario.length; time += 500ms) {
+    Machine& core = world.MachineAt(plan.Below(world.scenario.shard_machines + world.scenario.routers));
+    plan.At(time, [&core, length = world.simulator.Between(15ms, kPause)] {
+      core.Run(sim::NewLife("hiccup"), [&core, length] { core.Spend(length); });
+    });
+  }
+}
+
 }  // namespace
 
 void ScheduleTrouble(World& world) {
@@ -78,6 +97,12 @@ void ScheduleTrouble(World& world) {
   if (trouble == Trouble::kPlain || trouble == Trouble::kGusty) AddPlain(plan, world);
   if (trouble == Trouble::kGusty) AddGray(plan, world);
   if (trouble == Trouble::kDoubt) AddDoubt(plan, world);
+  if (trouble == Trouble::kStalls) AddStalls(plan, world);
+  if (trouble == Trouble::kDeath) {
+    plan.Pause(plan.Percent(50), 0, 2 * kPause);
+    plan.Kill(plan.Percent(50) + kPause, 0);
+  }
+  if (world.scenario.hiccups) AddHiccups(plan, world);
   if (trouble != Trouble::kSilentShard) return;
   for (PeerId node = world.nodes.size() - World::kReplicas; node < world.nodes.size(); ++node)
     plan.Cut(plan.Percent(25), node, plan.Percent(50));

@@ -64,8 +64,10 @@ World::World(const Scenario& asked, bool print)
     listed.push_back(peers.size() - 1);
   };
   for (PeerId node = 0; node < scenario.plan.shards * kReplicas; ++node) {
-    servers.push_back(nodes.emplace_back(std::make_unique<Node>(node / kReplicas)).get());
-    servers.back()->process.machine = &machines_[node % machines_.size()];
+    std::vector<Machine*> cores(scenario.node_threads);
+    for (size_t i = 0; i < cores.size(); ++i)
+      cores[i] = &machines_[(node + (i * kReplicas)) % machines_.size()];
+    servers.push_back(nodes.emplace_back(std::make_unique<Node>(node, cores, scenario.wake_work)).get());
     add_peer(first.routes.nodes, PeerKind::kNode, "node-");
   }
   for (uint32_t rank = 0; rank < scenario.routers; ++rank)

@@ -62,7 +62,8 @@ class Server {
   using Respond = std::function<void(Result<Bytes> reply, size_t real_rows)>;
 
   virtual ~Server() = default;
-  // From a task of its process. The call is not a probe.
+  virtual Thread ThreadOf(uint64_t /*caller*/) { return {process}; }
+  // From a task of that thread. The call is not a probe.
   virtual void OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) = 0;
   virtual Health HealthAt(Time now) const = 0;
   virtual const CatalogPtr& catalog() const = 0;
@@ -79,6 +80,8 @@ class World {
   ~World();
 
   Machine& AddMachine(double link_bytes_per_s) { return machines_.emplace_back(simulator, link_bytes_per_s); }
+  // The shard nodes' come first, and then the routers'.
+  Machine& MachineAt(size_t position) { return machines_[position]; }
   // Retires all but the last version, or makes the model anew. With Scenario::leases, nobody is told.
   void Publish();
   void Drop();
