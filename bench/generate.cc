@@ -8,6 +8,7 @@
 #include "bench/npy.h"
 #include "bench/parallel.h"
 #include "bench/traffic.h"
+#include "model/manifest.h"
 
 namespace sheaf::bench {
 namespace {
@@ -67,7 +68,7 @@ WorkloadSpec MakeSpec(const Recipe& recipe, const StandardTraffic& traffic) {
                     .recipe = recipe,
                     .generated = true};
   for (const StandardTable& table : traffic.tables())
-    spec.tables.push_back({table.name, {table.dim, ElementType::kFloat16}});
+    spec.tables.push_back({table.name, {table.dim, *ParseElementType(recipe.dtype)}});
   Random random = Seeded(recipe.seed, Stream::kFaults);
   AddCommonTrouble(random, spec.faults);
   if (recipe.seeded) spec.versions[3] = {"v4", true, 30, 1};
@@ -125,11 +126,13 @@ class Generator {
     }
     SHEAF_TRY(WriteNpy(dir / "ids.npy", "<u8", {ids.size()}, std::as_bytes(std::span(ids))));
 
+    const TableShape shape = spec_.tables[t].shape;
     SHEAF_ASSIGN(const NpyWriter vectors,
-                 NpyWriter::Create(dir / "vectors.npy", "<f2", {ids.size(), table.dim}));
+                 NpyWriter::Create(dir / "vectors.npy", IsRowwise(shape.type) ? "|u1" : "<f2",
+                                   {ids.size(), shape.columns()}));
     Random random = Seeded(recipe_.seed, Stream::kVectors, version, t);
     std::vector<uint64_t> words(kWordsPerWrite);
-    const size_t total = ids.size() * spec_.tables[t].shape.row_bytes();
+    const size_t total = ids.size() * shape.row_bytes();
     for (size_t at = 0; at < total;) {
       const size_t size = std::min(total - at, kWordsPerWrite * sizeof(uint64_t));
       for (size_t i = 0; i * sizeof(uint64_t) < size; ++i) words[i] = random.Next();
@@ -187,6 +190,10 @@ Status ClearFolder(const std::filesystem::path& dir) {
 
 Status Generate(const Recipe& recipe, const std::filesystem::path& dir) {
   SHEAF_ASSIGN(const StandardTraffic traffic, StandardTraffic::Make(recipe));
+  SHEAF_ASSIGN(const ElementType type, ParseElementType(recipe.dtype));
+  if (type != ElementType::kFloat16 && !IsRowwise(type))
+    return Error(Code::kInvalidArgument, "--dtype is float16, int8_rowwise or int4_rowwise");
+  for (const StandardTable& table : traffic.tables()) SHEAF_TRY(ValidateShape({table.dim, type}));
   SHEAF_TRY(ClearFolder(dir));
   return Generator(recipe, traffic, dir).Run();
 }

@@ -217,6 +217,17 @@ TEST(GenerateTest, ATraceThatWasReplacedDoesNotGrow) {
   EXPECT_EQ(workload.requests(), ids.size() / 4000);
 }
 
+TEST(GenerateTest, QuantisedRowsHaveTheirOwnWidth) {
+  const TempDir dir;
+  Recipe recipe{.name = "flat", .scale = 0.0001, .dim = 128, .dtype = "int4_rowwise"};
+  ASSERT_TRUE(Generate(recipe, dir.path()).ok());
+  const Workload workload = *Workload::Open(dir.path());
+  EXPECT_EQ(workload.spec().tables[0].shape.row_bytes(), 68);
+  EXPECT_TRUE(Reference(workload).TablesAt(0).ok());
+  recipe.dim = 5;
+  EXPECT_EQ(Generate(recipe, dir.path()).code(), Code::kInvalidArgument);
+}
+
 TEST(GenerateTest, RepeatsItselfAndReplacesNothingButItsOwnWork) {
   const TempDir dir;
   const Recipe options{.name = "flat", .scale = 0.0001, .dim = 4};

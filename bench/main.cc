@@ -27,7 +27,8 @@ void AddGenerateCommand(Command& parent) {
       .Required("OUT_DIR", &flags.dir, "A new folder, or an earlier workload to replace")
       .Option("--scale", &flags.scale, "Multiplies the 20 million rows")
       .Option("--seed", &flags.seed, "The same seed gives the same files; it also draws the shape of varied")
-      .Option("--dim", &flags.dim, "float16 values in a row; default: 32")
+      .Option("--dim", &flags.dim, "Values in a row; default: 32")
+      .Option("--dtype", &flags.dtype, "float16, the default, int8_rowwise or int4_rowwise")
       .Option("--seeded", &flags.seeded, "Write no rows or requests: whoever needs them works them out")
       .OnRun([&flags] {
         SHEAF_TRY(Generate(flags, flags.dir));

@@ -187,8 +187,8 @@ Result<Published> SheafCluster::Publish(const Workload& workload, size_t version
   std::vector<std::string> arguments = {"publish", dir, "--allow-shrink"};
   if (spec.versions[version].delta) arguments.emplace_back("--delta");
   for (const TableSpec& table : spec.tables) {
-    // NumPy has no name for this type, so the files cannot declare it.
-    if (table.shape.type == ElementType::kBfloat16 &&
+    // NumPy has no name for these types, so the files cannot declare them.
+    if ((table.shape.type == ElementType::kBfloat16 || IsRowwise(table.shape.type)) &&
         std::filesystem::exists(dir / table.name / "vectors.npy")) {
       arguments.insert(arguments.end(), {"--dtype", table.name + "=bfloat16"});
     }

@@ -64,7 +64,8 @@ struct Recipe {
   double scale = 1;
   uint64_t seed = 1;
   std::optional<uint32_t> dim;
-  bool seeded = false;  // Rows and requests are worked out when they are needed, and have no files.
+  bool seeded = false;            // Rows and requests are worked out when they are needed, and have no files.
+  std::string dtype = "float16";  // For Generate() only: workload.json has it in each table.
 };
 
 // workload.json.

@@ -86,6 +86,16 @@ static void RowsLandInRequestOrder(sheaf_client* client) {
   CHECK(sheaf_floor(client) == 2);
 }
 
+static void PackedRowsAreDequantisedOnlyIfTheyFit(void) {
+  const sheaf_shape shape = {2, SHEAF_INT4_ROWWISE, 5};
+  const uint8_t row[] = {0xf3, 0x00, 0x38, 0x00, 0xbc}; /* 3 and 15, times 0.5, minus 1 */
+  float values[2] = {9, 9};
+  CHECK(sheaf_dequantize(&shape, row, sizeof row, values, 1, NULL) == SHEAF_INVALID_ARGUMENT &&
+        values[0] == 9);
+  CHECK(sheaf_dequantize(&shape, row, sizeof row, values, 2, NULL) == SHEAF_OK);
+  CHECK(values[0] == 0.5F && values[1] == 6.5F);
+}
+
 static void FailuresSayWhyAndWriteNothing(sheaf_client* client) {
   const uint32_t length = 1;
   const uint64_t id = 7;
@@ -287,6 +297,7 @@ int main(int argc, char** argv) {
   for (int direct = 0; direct < 2; ++direct) {
     CHECK(sheaf_connect(&(sheaf_options){.cluster = argv[2], .direct = direct}, &client, &error) == SHEAF_OK);
     RowsLandInRequestOrder(client);
+    PackedRowsAreDequantisedOnlyIfTheyFit();
     FailuresSayWhyAndWriteNothing(client);
     FeaturesLandInColumns(client);
     BagsArePooled(client);

@@ -106,6 +106,15 @@ TEST_F(Levels, ItWaitsForEveryRunningController) {
   ExpectUpgraded();
 }
 
+TEST_F(Levels, RowwiseTablesWaitUntilEveryServerCanDecodeThem) {
+  GoBackToLevel(kLowestServerLevel);
+  BeginDraft request = Replace("two", {"packed"});
+  request.tables[0].shape = {4, ElementType::kInt4Rowwise};
+  EXPECT_THAT(Publish(request).status().message(), HasSubstr("a table of int4_rowwise must wait"));
+  UpgradeNodes();
+  EXPECT_TRUE(Publish(request).ok());
+}
+
 TEST_F(Levels, ACommandThatNeedsTheLevelNamesWhoHoldsItBack) {
   Term term{.random = Random(1), .fleet = Fleet(1, now), .controllers = {{.name = "standby"}}};
   EXPECT_EQ(CheckUpgraded(term, "this").ToString(),
