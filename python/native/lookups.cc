@@ -204,8 +204,9 @@ class Connection {
 
   // The tables' names, the reply, and the arrays of `out`.
   nb::tuple Lookup(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
-                   nb::handle allow_partial, nb::handle out, std::optional<uint64_t> version) {
-    const ParsedQuery parsed = parser_.Parse(request, deadline_ms, min_version, allow_partial);
+                   nb::handle allow_partial, nb::handle timing, nb::handle out,
+                   std::optional<uint64_t> version) {
+    const ParsedQuery parsed = parser_.Parse(request, deadline_ms, min_version, allow_partial, timing);
     const Destinations to = ParseDestinations(out, parsed);
     std::stop_source stop;
     Request asked = parsed.query.request();
@@ -233,9 +234,9 @@ class Connection {
 
   // Returns the tables' names, and a FlightHandle.
   nb::tuple Submit(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
-                   nb::handle allow_partial, nb::handle out, std::optional<uint64_t> version,
-                   const MailboxHandle& to, uint64_t ticket) {
-    ParsedQuery parsed = parser_.Parse(request, deadline_ms, min_version, allow_partial);
+                   nb::handle allow_partial, nb::handle timing, nb::handle out,
+                   std::optional<uint64_t> version, const MailboxHandle& to, uint64_t ticket) {
+    ParsedQuery parsed = parser_.Parse(request, deadline_ms, min_version, allow_partial, timing);
     Destinations destinations = ParseDestinations(out, parsed);
     const auto client = Open();
     log_->Deliver();
@@ -308,9 +309,9 @@ void BindLookups(nb::module_& module) {
       .def("metrics", &Connection::Metrics)
       .def("describe", &Connection::Describe, "version"_a.none())
       .def("lookup", &Connection::Lookup, nb::arg().none(), nb::arg().none(), nb::arg().none(),
-           nb::arg().none(), nb::arg().none(), nb::arg().none())
+           nb::arg().none(), nb::arg().none(), nb::arg().none(), nb::arg().none())
       .def("submit", &Connection::Submit, nb::arg().none(), nb::arg().none(), nb::arg().none(),
-           nb::arg().none(), nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg());
+           nb::arg().none(), nb::arg().none(), nb::arg().none(), nb::arg().none(), nb::arg(), nb::arg());
 }
 
 }  // namespace sheaf::python

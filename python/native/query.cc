@@ -17,7 +17,7 @@ namespace {
 [[noreturn]] void RaiseUsage() {
   throw nb::type_error(
       "a lookup takes a Jagged or a mapping from table name to IDs, with deadline_ms a number, "
-      "min_version an integer from 0 and allow_partial a bool");
+      "min_version an integer from 0, and allow_partial and timing bools");
 }
 
 template <class T>
@@ -156,10 +156,13 @@ void SetPooling(Query& query, std::span<const uint64_t> bags, const BatchSizes& 
   }
   query.pooled = true;
   query.pooled_features.reserve(features);
-  for (size_t feature = 0; feature < features; ++feature)
-    query.pooled_features.push_back(
-        {static_cast<uint32_t>(batches.Of(feature)), static_cast<PoolMode>(modes.c_str()[feature])});
-  query.bag_lengths.assign(bags.begin(), bags.end());
+  query.bag_lengths.reserve(bags.size());
+  for (size_t feature = 0; feature < features; bags = bags.subspan(batches.Of(feature++))) {
+    const auto mode = static_cast<PoolMode>(modes.c_str()[feature]);
+    const std::span own = bags.first(mode == PoolMode::kNone ? 0 : batches.Of(feature));
+    query.pooled_features.push_back({static_cast<uint32_t>(own.size()), mode});
+    query.bag_lengths.insert(query.bag_lengths.end(), own.begin(), own.end());
+  }
   if (weights) query.weights.assign(weights->data(), weights->data() + weights->size());
 }
 
@@ -180,10 +183,11 @@ Query ParsedQuery::Detach() {
 }
 
 ParsedQuery QueryParser::Parse(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
-                               nb::handle allow_partial) {
+                               nb::handle allow_partial, nb::handle timing) {
   ParsedQuery parsed{.query = {.deadline = FromMilliseconds(Argument<double>(deadline_ms)),
                                .min_version = Argument<uint64_t>(min_version),
-                               .allow_partial = Argument<bool>(allow_partial)}};
+                               .allow_partial = Argument<bool>(allow_partial),
+                               .timing = Argument<bool>(timing)}};
   if (PyDict_CheckExact(request.ptr())) {
     ParseDict(request, parsed);
   } else if (nb::isinstance(request, jagged_type_)) {

@@ -23,12 +23,15 @@ struct Query {
   std::chrono::microseconds deadline{};
   uint64_t min_version = 0;
   bool allow_partial = false;
+  bool timing = false;
   bool pooled = false;
   std::vector<PooledFeature> pooled_features;
   std::vector<uint32_t> bag_lengths;
   std::vector<float> weights;
 
-  Request request() const { return {*tables, lengths, ids, deadline, min_version, allow_partial}; }
+  Request request() const {
+    return {*tables, lengths, ids, deadline, min_version, allow_partial, {}, timing};
+  }
   // Adds a copy of `more` to `ids`, none of which are borrowed. If it must grow, it makes room for
   // `expected`.
   void Append(std::span<const uint64_t> more, size_t expected);
@@ -49,7 +52,7 @@ class QueryParser {
  public:
   // `request` is a Jagged or a mapping. Raises if any argument is wrong.
   ParsedQuery Parse(nb::handle request, nb::handle deadline_ms, nb::handle min_version,
-                    nb::handle allow_partial);
+                    nb::handle allow_partial, nb::handle timing);
 
  private:
   void ParseDict(nb::handle request, ParsedQuery& parsed);

@@ -72,6 +72,7 @@ void Reply::Fill(const Query& query, const Answer& answer, std::span<const Desti
     version_ = answer.version();
     complete_ = answer.complete();
     in_doubt_ = answer.in_doubt();
+    if (query.timing) timing_ = *answer.timing();
     return query.pooled ? Pool(query, answer) : Copy(query.request(), answer, out);
   });
 }
@@ -90,8 +91,8 @@ Status Reply::Copy(const Request& request, const Answer& answer, std::span<const
 
   Buffer copy(row_bytes + request.ids.size());
   const std::span statuses(copy.as<RowStatus>(row_bytes), request.ids.size());
-  SHEAF_TRY(out.empty() ? answer.CopyTo(copy.span().first(row_bytes), statuses)
-                        : answer.ScatterTo(WithPackedRows(out, answer.shapes()), statuses));
+  SHEAF_ASSIGN(stats_, out.empty() ? answer.CopyTo(copy.span().first(row_bytes), statuses)
+                                   : answer.ScatterTo(WithPackedRows(out, answer.shapes()), statuses));
   data_ = std::move(copy).Freeze();
   return {};
 }
@@ -99,24 +100,38 @@ Status Reply::Copy(const Request& request, const Answer& answer, std::span<const
 Status Reply::Pool(const Query& query, const Answer& answer) {
   Pooling pooling{.features = query.pooled_features, .lengths = query.bag_lengths, .weights = query.weights};
   SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, query.lengths, answer.shapes()));
-  Feature next{.statuses_at = floats * sizeof(float),
-               .row_statuses_at = (floats * sizeof(float)) + query.ids.size()};
-  Buffer copy(next.row_statuses_at + query.bag_lengths.size());
+  const size_t kept_bytes = UnpooledBytes(pooling, query.lengths, answer.shapes());
+  size_t vectors_at = 0;
+  size_t kept_at = floats * sizeof(float);
+  size_t statuses_at = kept_at + kept_bytes;
+  size_t bags_at = statuses_at + query.ids.size();
+  Buffer copy(bags_at + query.bag_lengths.size());
   pooling.vectors = {copy.as<float>(), floats};
-  pooling.bag_statuses = {copy.as<RowStatus>(next.row_statuses_at), query.bag_lengths.size()};
-  SHEAF_TRY(answer.PoolTo(pooling, {copy.as<RowStatus>(next.statuses_at), query.ids.size()}));
+  pooling.rows = copy.span().subspan(kept_at, kept_bytes);
+  pooling.bag_statuses = {copy.as<RowStatus>(bags_at), query.bag_lengths.size()};
+  SHEAF_ASSIGN(stats_, answer.PoolTo(pooling, {copy.as<RowStatus>(statuses_at), query.ids.size()}));
   data_ = std::move(copy).Freeze();
   features_.reserve(query.lengths.size());
-  for (size_t i = 0; i < query.lengths.size(); ++i) {
-    next.shape = {answer.shapes()[i].dim, ElementType::kFloat32};
-    next.ids = query.lengths[i];
-    next.rows = query.pooled_features[i].bags;
-    features_.push_back(next);
-    next.rows_at += next.rows * next.shape.row_bytes();
-    next.statuses_at += next.ids;
-    next.row_statuses_at += next.rows;
+  for (size_t i = 0; i < query.lengths.size(); statuses_at += query.lengths[i++]) {
+    const TableShape shape = answer.shapes()[i];
+    const uint32_t ids = query.lengths[i];
+    if (const auto [bags, mode] = query.pooled_features[i]; mode == PoolMode::kNone) {
+      features_.push_back({shape, ids, kept_at, statuses_at, ids, statuses_at});
+      kept_at += ids * shape.row_bytes();
+    } else {
+      features_.push_back({{shape.dim, ElementType::kFloat32}, ids, vectors_at, statuses_at, bags, bags_at});
+      vectors_at += sizeof(float) * bags * shape.dim;
+      bags_at += bags;
+    }
   }
   return {};
+}
+
+nb::object Reply::Timing() const {
+  if (!timing_) return nb::none();
+  const auto ms = [](std::chrono::duration<double, std::milli> time) { return time.count(); };
+  return nb::make_tuple(ms(timing_->total), ms(timing_->queued), ms(timing_->server_queued), timing_->hedges,
+                        stats_.cached_ids, Text(timing_->slowest_peer));
 }
 
 nb::object Reply::Rows(nb::handle_t<Reply> self, size_t feature) {
@@ -165,6 +180,7 @@ void Reply::Bind(nb::module_& module) {
       .def_ro("version", &Reply::version_)
       .def_ro("complete", &Reply::complete_)
       .def_ro("in_doubt", &Reply::in_doubt_)
+      .def("timing", &Reply::Timing)
       .def("rows", Rows)
       .def("dequantized", &Reply::Dequantized)
       .def("statuses", Statuses)

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/bytes.h"
@@ -36,6 +37,8 @@ class Reply {
 
   Status Copy(const Request& request, const Answer& answer, std::span<const Destination> out);
   Status Pool(const Query& query, const Answer& answer);
+  // The fields of sheaf.Timing, or None.
+  nb::object Timing() const;
 
   // These make views that keep `self` alive. NumPy has no bfloat16, so those rows are given as int16.
   static nb::object Rows(nb::handle_t<Reply> self, size_t feature);
@@ -49,6 +52,8 @@ class Reply {
   uint64_t version_ = 0;
   bool complete_ = false;
   bool in_doubt_ = false;
+  LookupStats stats_;
+  std::optional<LookupTiming> timing_;
   Bytes data_;
   std::vector<Feature> features_;
 };

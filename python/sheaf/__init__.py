@@ -24,7 +24,7 @@ from sheaf.errors import (
 from sheaf.metrics import ClientMetrics, Peer
 from sheaf.parquet import ParquetTable
 from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet, seal
-from sheaf.result import LookupResult, RowStatus
+from sheaf.result import LookupResult, RowStatus, Timing
 from sheaf.rollout import ModelInfo, discard, drop_model, models, pin, promote, rollback, unpin, watch_models
 from sheaf.verifying import verify
 from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace
@@ -56,6 +56,7 @@ __all__ = [
     "RowStatus",
     "SheafError",
     "TableInfo",
+    "Timing",
     "UnavailableError",
     "UnknownOutcomeError",
     "UnknownTableError",

@@ -25,6 +25,7 @@ class Reply:
     def complete(self) -> bool: ...
     @property
     def in_doubt(self) -> bool: ...
+    def timing(self) -> tuple[float, float, float, int, int, str] | None: ...
     def element_type(self, feature: int, /) -> int: ...
     def dequantized(self, feature: int, rows: NDArray[np.uint8], /) -> NDArray[np.float32]: ...
     # Views of the reply. The rows of a bfloat16 table are given as int16.
@@ -83,6 +84,7 @@ class Connection:
         deadline_ms: float,
         min_version: int,
         allow_partial: bool,
+        timing: bool,
         out: object,
         version: int | None,
         /,
@@ -93,6 +95,7 @@ class Connection:
         deadline_ms: float,
         min_version: int,
         allow_partial: bool,
+        timing: bool,
         out: object,
         version: int | None,
         mailbox: Mailbox,

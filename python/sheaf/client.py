@@ -22,8 +22,8 @@ LookupPath: TypeAlias = Literal["auto", "routers", "direct"]
 _PATHS: tuple[LookupPath, ...] = get_args(LookupPath)
 
 # Likewise of PoolMode.
-PoolMode: TypeAlias = Literal["sum", "mean"]
-_POOL_MODES: tuple[PoolMode, ...] = get_args(PoolMode)
+PoolMode: TypeAlias = Literal["sum", "mean"] | None
+POOL_MODES: tuple[PoolMode, ...] = ("sum", "mean", None)
 
 DEFAULT_DEADLINE_MS = 100.0
 
@@ -55,7 +55,8 @@ class Pooled(Jagged):
     """A request for one float32 vector for each entry of `lengths`, as torch.nn.EmbeddingBag gives.
 
     `mode` is for all features, or a list with one for each. `weights` has one number for each of `values`.
-    Missing IDs are left out, and a mean divides by the number found.
+    Missing IDs are left out, and a mean divides by the number found. A feature whose mode is None keeps
+    its rows, as in a Jagged, and ignores its weights.
     """
 
     mode: PoolMode | Sequence[PoolMode] = "sum"
@@ -64,12 +65,12 @@ class Pooled(Jagged):
     def _pooling(self) -> tuple[bytes, NDArray[np.float32] | None]:
         """The modes' numbers and the weights, for the native parser."""
         try:
-            if isinstance(self.mode, str):
-                modes = bytes([_POOL_MODES.index(self.mode)]) * len(self.tables)
+            if self.mode is None or isinstance(self.mode, str):
+                modes = bytes([POOL_MODES.index(self.mode)]) * len(self.tables)
             else:
-                modes = bytes(map(_POOL_MODES.index, self.mode))
+                modes = bytes(map(POOL_MODES.index, self.mode))
         except ValueError:
-            raise InvalidArgumentError(f"a mode must be one of {_POOL_MODES}, not {self.mode!r}") from None
+            raise InvalidArgumentError(f"a mode must be one of {POOL_MODES}, not {self.mode!r}") from None
         with about("weights"):
             return modes, None if self.weights is None else as_weights(self.weights)
 
@@ -101,6 +102,7 @@ class LookupOptions(TypedDict, total=False):
     min_version: int
     allow_partial: bool
     out: Out | None
+    timing: bool
 
 
 class Reader:
@@ -118,16 +120,18 @@ class Reader:
         min_version: int = 0,
         allow_partial: bool = False,
         out: Out | None = None,
+        timing: bool = False,
     ) -> LookupResult:
         """Fetches the rows of each table's IDs, all from one version. Other threads run meanwhile.
 
         That version is `min_version` or a newer one. A lookup that cannot be answered in full by its deadline
         raises a SheafError, or with `allow_partial` marks the late IDs UNAVAILABLE. With `out`, the rows are
         written straight into those arrays or tensors, only on success, and never after the call has ended.
+        With `timing`, the result says where the time went.
         """
         refuse_tracing()
         tables, reply, arrays = self._connection.lookup(
-            request, deadline_ms, min_version, allow_partial, out, self._version
+            request, deadline_ms, min_version, allow_partial, timing, out, self._version
         )
         return LookupResult(tables, reply, arrays)
 
@@ -139,6 +143,7 @@ class Reader:
         min_version: int = 0,
         allow_partial: bool = False,
         out: Out | None = None,
+        timing: bool = False,
     ) -> LookupResult:
         """As `lookup`, for asyncio. It takes no thread, so many can be in flight, and it can be cancelled."""
         flight = None
@@ -148,7 +153,15 @@ class Reader:
             inbox = current_inbox()
             ticket = inbox.new_ticket()
             tables, flight = self._connection.submit(
-                request, deadline_ms, min_version, allow_partial, out, self._version, inbox.mailbox, ticket
+                request,
+                deadline_ms,
+                min_version,
+                allow_partial,
+                timing,
+                out,
+                self._version,
+                inbox.mailbox,
+                ticket,
             )
             return LookupResult(tables, await inbox.expect(ticket), flight.arrays)
         finally:

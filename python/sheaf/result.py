@@ -1,5 +1,6 @@
 """What a lookup returns."""
 
+import dataclasses
 import enum
 import threading
 from collections.abc import ItemsView, Iterator, Mapping, ValuesView
@@ -23,6 +24,18 @@ class RowStatus(enum.IntEnum):
     FOUND = 0
     MISSING = 1  # the version has no row for the ID
     UNAVAILABLE = 2  # no replica answered in time; only with allow_partial
+
+
+@dataclasses.dataclass(frozen=True)
+class Timing:
+    """Where a lookup's time went. Lookups that share a call share its hedges and its peer."""
+
+    total_ms: float  # from the call until it had its rows
+    queued_ms: float  # of that, in this process before its calls left
+    server_queued_ms: float  # and in the queues of the servers behind the last reply
+    hedges: int  # further peers that its calls went to, because one was late, refused or was lost
+    cached_ids: int  # answered by a hot cache
+    slowest_peer: str  # that it waited for longest, even if another answered in the end
 
 
 class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
@@ -62,6 +75,12 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
     def in_doubt(self) -> bool:
         """True unless a server under lease confirmed the version: it may have been replaced or removed."""
         return self._reply.in_doubt
+
+    @property
+    def timing(self) -> Timing | None:
+        """None unless the lookup asked for it."""
+        fields = self._reply.timing()
+        return Timing(*fields) if fields else None
 
     def values(self) -> ValuesView[NDArray[Any]]:
         refuse_tracing()

@@ -114,13 +114,19 @@ Result<size_t> PooledFloats(const Pooling& pooling, std::span<const uint32_t> le
   return floats;
 }
 
+size_t UnpooledBytes(const Pooling& pooling, std::span<const uint32_t> lengths,
+                     std::span<const TableShape> shapes) {
+  size_t bytes = 0;
+  for (size_t i = 0; i < shapes.size(); ++i) {
+    if (pooling.features[i].mode == PoolMode::kNone) bytes += lengths[i] * shapes[i].row_bytes();
+  }
+  return bytes;
+}
+
 Status CheckRoom(const Request& request, std::span<const TableShape> shapes, const Pooling& pooling,
                  std::span<RowStatus> statuses) {
   SHEAF_ASSIGN(const size_t floats, PooledFloats(pooling, request.lengths, shapes));
-  size_t kept_bytes = 0;
-  for (size_t i = 0; i < shapes.size(); ++i) {
-    if (pooling.features[i].mode == PoolMode::kNone) kept_bytes += request.lengths[i] * shapes[i].row_bytes();
-  }
+  const size_t kept_bytes = UnpooledBytes(pooling, request.lengths, shapes);
   if (pooling.rows.size() < kept_bytes) {
     return Error(Code::kInvalidArgument, "the unpooled features need ", kept_bytes,
                  " bytes of rows, but there is room for ", pooling.rows.size());

@@ -14,6 +14,10 @@ namespace sheaf {
 Result<size_t> PooledFloats(const Pooling& pooling, std::span<const uint32_t> lengths,
                             std::span<const TableShape> shapes);
 
+// Once that has succeeded: how many bytes the unpooled features' rows take.
+size_t UnpooledBytes(const Pooling& pooling, std::span<const uint32_t> lengths,
+                     std::span<const TableShape> shapes);
+
 // All that Answer::PoolTo() checks.
 Status CheckRoom(const Request& request, std::span<const TableShape> shapes, const Pooling& pooling,
                  std::span<RowStatus> statuses);

@@ -78,6 +78,22 @@ def test_every_path_gives_the_same_bits(cluster: Cluster, path: Any) -> None:
                     assert (found == (SOME_MISSING < ROWS)).all()
 
 
+@pytest.mark.parametrize("path", ["auto", "routers", "direct", "memory"])
+def test_unpooled_features_keep_their_bytes_beside_pooled_ones(cluster: Cluster, path: Any) -> None:
+    mixtures: list[Any] = [[None, "mean", None, "sum", None], ["sum", None, "mean", None, None], [None] * 5]
+    with InMemoryClient(TABLES) if path == "memory" else sheaf.Client(cluster, path=path) as client:
+        plain = client.lookup(sheaf.Jagged(list(TABLES), SOME_MISSING, LENGTHS), deadline_ms=DEADLINE_MS)
+        for modes in mixtures:
+            request = sheaf.Pooled(list(TABLES), SOME_MISSING, LENGTHS, modes, WEIGHTS)
+            result = client.lookup(request, deadline_ms=DEADLINE_MS)
+            for i, mode in enumerate(modes):
+                rows = plain[i].tobytes(), plain.status(i).tolist()
+                got = result[i].tobytes(), result.bag_status(i).tolist()
+                assert got == (expected(i, mode, WEIGHTS) if mode else rows)
+                assert result.dtype(i) == ("float32" if mode else plain.dtype(i))
+                assert (result.status(i) == plain.status(i)).all()
+
+
 @pytest.mark.parametrize(("mode", "weighted"), [("sum", False), ("mean", False), ("sum", True)])
 def test_it_matches_embedding_bag(client: sheaf.Client, mode: Any, weighted: bool) -> None:
     ids, lengths = torch.from_numpy(PRESENT[: sum(BAGS)]), torch.tensor(BAGS)
