@@ -98,7 +98,7 @@ fuzz: build-asan
 
 libraries:
 	@$(INSTALL) build java
-	$(call build,release,sheaf_shared sheaf_bundled sheaf_jar,-DSHEAF_JAVA=ON)
+	$(call build,release,sheaf_shared sheaf_bundled sheaf_torch sheaf_jar,-DSHEAF_JAVA=ON)
 
 package: env build libraries
 	@$(INSTALL) python package
@@ -110,7 +110,7 @@ package: env build libraries
 	    -Cwheel.py-api=cp311 -Ccmake.define.SHEAF_LATER_PYTHON="$$later" .
 
 test-package: package
-	$(IN_ENV) pytest tests/packaging
+	$(IN_ENV) pytest --numprocesses 2 --dist loadfile tests/packaging
 
 lint: env
 	@$(INSTALL) build lint java

@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 install(TARGETS sheaf sheaf-bench)
-install(TARGETS sheaf_shared sheaf_bundled EXPORT sheaf-config)
+install(TARGETS sheaf_shared sheaf_bundled sheaf_torch EXPORT sheaf-config)
 install(FILES ${PROJECT_BINARY_DIR}/sheaf.pc ${PROJECT_BINARY_DIR}/sheaf-bundled.pc
         DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 install(DIRECTORY include/sheaf TYPE INCLUDE)

@@ -2,7 +2,7 @@
 # Fails if one of the given files under src/ includes a header of a later folder than its own.
 BEGIN {
   count = split("base faults model net pki config http protocol store calls cache batch engine client capi " \
-                "input s3 writer planner etcd shard control grpc router cluster cli", folders, " ")
+                "pytorch input s3 writer planner etcd shard control grpc router cluster cli", folders, " ")
   for (i = 1; i <= count; i++) layer[folders[i]] = i
 }
 FNR == 1 {

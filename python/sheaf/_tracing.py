@@ -13,7 +13,7 @@ from sheaf.errors import InvalidArgumentError
 _FX = "torch.fx._symbolic_trace"
 _CAUSE = (
     "tracing cannot record a Sheaf lookup, and the traced model would keep these rows whatever its IDs. "
-    "Look the rows up outside the model, and pass them in as inputs"
+    "Use sheaf.torch.Embeddings, or look the rows up outside the model and pass them in as inputs"
 )
 
 
@@ -35,10 +35,15 @@ def refuse_tracing() -> None:
         torch._dynamo.graph_break(msg=_CAUSE)
     elif tracing:
         raise InvalidArgumentError(f"called under torch.jit.trace or ONNX export: {_CAUSE}")
-    elif getattr(sys.modules.get(_FX), "_is_fx_tracing_flag", False) and _is_called_by_fx():
+    elif fx_tracer():
         raise InvalidArgumentError(f"called under torch.export, make_fx or torch.fx: {_CAUSE}")
 
 
-def _is_called_by_fx() -> bool:
-    """Its flag is for the whole process."""
-    return any(frame.f_globals.get("__name__") == _FX for frame, _ in traceback.walk_stack(sys._getframe()))
+def fx_tracer() -> Any:
+    """The one that is tracing this thread, or None. Its flag is for the whole process."""
+    fx: Any = sys.modules.get(_FX)
+    if getattr(fx, "_is_fx_tracing_flag", False):
+        for frame, _ in traceback.walk_stack(sys._getframe()):
+            if frame.f_globals.get("__name__") == _FX and isinstance(frame.f_locals.get("self"), fx.Tracer):
+                return frame.f_locals["self"]
+    return None

@@ -1,0 +1,268 @@
+"""sheaf.torch.Embeddings, eager and through each of PyTorch's compilers, against PyTorch's own tables."""
+
+import copy
+import multiprocessing
+import pickle
+import sys
+import zipfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+from torch import Tensor
+from torch.fx.experimental.proxy_tensor import make_fx
+from torch.nn.functional import embedding_bag
+from torch.utils.cpp_extension import include_paths
+
+import sheaf
+from sheaf.torch import Embeddings
+from tests.interfaces.support import DEADLINE_MS, PATIENCE_S, ROOT, Cluster, paused, run
+
+ROWS, DIM = 50, 8
+# Of three features, for two samples and for three.
+BATCH = torch.tensor([1, 2, 3, 4, 5, 6, 7]), torch.tensor([2, 0, 1, 2, 1, 1])
+OTHER_BATCH = torch.arange(20, 31), torch.tensor([1, 3, 0, 0, 0, 0, 2, 2, 3])
+
+
+def features(table: str) -> dict[str, Any]:
+    return {"clicked": (table, "sum"), "history": (table, None), "seen": (table, "mean")}
+
+
+def publish(cluster: Cluster, table: str, **options: Any) -> tuple[Tensor, int]:
+    rows = torch.randn(ROWS, DIM)
+    return rows, sheaf.publish(cluster, {table: (torch.arange(ROWS), rows)}, **options)
+
+
+def local(rows: Tensor, values: Tensor, lengths: Tensor) -> dict[str, Tensor]:
+    lengths = lengths.view(3, -1)
+    ids, offsets = values.split(lengths.sum(1).tolist()), lengths.cumsum(1) - lengths
+    return {
+        "clicked": embedding_bag(ids[0], rows, offsets[0], mode="sum"),
+        "history": rows[ids[1]],
+        "seen": embedding_bag(ids[2], rows, offsets[2], mode="mean"),
+    }
+
+
+def assert_same(got: object, expected: object) -> None:
+    torch.testing.assert_close(got, expected, rtol=0, atol=0)
+
+
+@pytest.fixture
+def sparse(cluster: Cluster, table: str) -> Embeddings:
+    return Embeddings(cluster, features(table), deadline_ms=DEADLINE_MS)
+
+
+class Ranker(torch.nn.Module):  # type: ignore[misc]
+    """Tempts a compiler with two equal lookups, and with one of constants."""
+
+    def __init__(self, sparse: Embeddings) -> None:
+        super().__init__()
+        self.sparse = sparse
+        self.head = torch.nn.Linear(DIM, 1)
+        self.register_buffer("ones", torch.ones(3, dtype=torch.int64))
+
+    def forward(self, values: Tensor, lengths: Tensor) -> tuple[Tensor, Tensor, Tensor, Tensor, Tensor]:
+        first, second = self.sparse(values, lengths), self.sparse(values, lengths)
+        fixed = self.sparse(self.ones, self.ones)
+        return (
+            self.head(first.embeddings["clicked"] + second.embeddings["seen"] + fixed.embeddings["seen"]),
+            first.embeddings["history"],
+            first.statuses["history"],
+            torch.stack([first.version, second.version, fixed.version]),
+            first.in_doubt,
+        )
+
+
+def exported(model: torch.nn.Module, strict: bool = False) -> Any:
+    any_size = [{0: torch.export.Dim.DYNAMIC}] * 2
+    return torch.export.export(model, BATCH, dynamic_shapes=any_size, strict=strict)
+
+
+def ahead_of_time(model: Ranker) -> Any:
+    package = torch._inductor.aoti_compile_and_package(exported(model), package_path="ranker.pt2")
+    return torch._inductor.aoti_load_package(package)
+
+
+COMPILERS: dict[str, Callable[[Ranker], Any]] = {
+    "deepcopy": copy.deepcopy,
+    "pickle": lambda model: pickle.loads(pickle.dumps(model)),
+    "script": torch.jit.script,
+    "frozen_script": lambda model: torch.jit.optimize_for_inference(torch.jit.script(model)),
+    "frozen_trace": lambda model: torch.jit.freeze(torch.jit.trace(model, BATCH)),
+    "fx": torch.fx.symbolic_trace,
+    "scripted_fx": lambda model: torch.jit.script(torch.fx.symbolic_trace(model)),
+    "make_fx": lambda model: make_fx(model)(*BATCH),
+    "export": lambda model: exported(model).run_decompositions().module(),
+    "strict_export": lambda model: exported(model, strict=True).module(),
+    "compile": lambda model: torch.compile(model, backend="aot_eager"),
+    "full_graph": lambda model: torch.compile(model, fullgraph=True, dynamic=True),
+    "frozen_graph": lambda model: torch.no_grad()(
+        torch._inductor.config.patch(freezing=True)(
+            torch.compile(model.forward, fullgraph=True, dynamic=True)
+        )
+    ),
+    "aot_inductor": ahead_of_time,
+}
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_no_compiler_folds_or_merges_a_lookup(
+    cluster: Cluster,
+    table: str,
+    sparse: Embeddings,
+    compiler: str,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    torch.compiler.reset()
+    publish(cluster, table)
+    model = Ranker(sparse).eval()
+    compiled = COMPILERS[compiler](model)
+    for batch in (BATCH, OTHER_BATCH) * 2:  # Some compile again once they have seen a few.
+        compiled(*batch)
+    for batch in (BATCH, OTHER_BATCH):
+        rows, version = publish(cluster, table)
+        with torch.autograd.profiler.profile() as profile:
+            scores, history, statuses, versions, in_doubt = compiled(*batch)
+        assert (versions.tolist(), in_doubt.item()) == ([version] * 3, False)
+        assert [event.name for event in profile.function_events].count("sheaf::lookup") == 3
+        expected = local(rows, *batch)
+        torch.testing.assert_close(scores, model.head(expected["clicked"] + expected["seen"] + rows[1]))
+        assert_same(history, expected["history"])
+        assert statuses.tolist() == [sheaf.RowStatus.FOUND] * len(history)
+
+
+def test_one_model_reads_every_element_type(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    rows, packers = torch.randn(ROWS, DIM), torch.ops.quantized
+    int8, int4 = packers.embedding_bag_byte_prepack(rows), packers.embedding_bag_4bit_prepack(rows)
+    kinds: list[tuple[Any, Tensor, Tensor]] = [
+        *((None, rows.to(kind), rows.to(kind).float()) for kind in (torch.float, torch.half, torch.bfloat16)),
+        ("int8_rowwise", int8, packers.embedding_bag_byte_unpack(int8)),
+        ("int4_rowwise", int4, packers.embedding_bag_4bit_unpack(int4)),
+    ]
+    for dtype, stored, values in kinds:
+        sheaf.publish(cluster, {table: stored}, dtype=dtype, allow_reshape=True)
+        got, expected = sparse(*BATCH).embeddings, local(values, *BATCH)
+        assert_same(got["history"], expected["history"])
+        # PyTorch's own pooling of packed rows rounds otherwise than that of their values.
+        torch.testing.assert_close(got, expected, rtol=0, atol=1e-5 if dtype else 0)
+
+
+def test_weights_missing_ids_and_other_layouts(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    rows, _ = publish(cluster, table)
+    values = torch.tensor([1, ROWS, -1, 2, 3]).repeat_interleave(2)[::2]
+    out = sparse(values, torch.tensor([2, 2, 1], dtype=torch.int32), weights=torch.tensor([2.0, 3, 5, 7, 11]))
+    history = torch.stack([torch.zeros(DIM), rows[2]])
+    assert_same(out.embeddings, {"clicked": rows[[1]] * 2, "history": history, "seen": rows[[3]] * 11})
+    assert [statuses.tolist() for statuses in out.statuses.values()] == [[0, 1], [1, 0], [0]]
+    assert [empty.shape for empty in sparse(values[:0], values[:0]).embeddings.values()] == [(0, DIM)] * 3
+
+
+def test_bad_input_is_refused(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    publish(cluster, table)
+    values, lengths = BATCH
+    for arguments, complaint in [
+        ((values.float(), lengths), "values must be int64"),
+        ((values[None], lengths), "values must have one axis"),
+        ((values, lengths[:5]), "5 lengths do not divide among 3"),
+        ((values[:6], lengths), "more than the 6 values"),
+        ((values, torch.tensor([-1, 1, 7])), "negative"),
+        ((values, lengths[:3]), "leave 4 values over"),
+        ((values, lengths, torch.ones(6)), "6 weights for 7"),
+        ((values, lengths, values), "weights must be float32"),
+    ]:
+        with pytest.raises(RuntimeError, match=complaint):
+            sparse(*arguments)
+    bad: list[Any] = [{}, {"a": "ad"}, {"a": ("ad", "max")}, {"a": ("a/d", None)}]
+    for wrong in bad:
+        with pytest.raises(sheaf.InvalidArgumentError):
+            Embeddings(cluster, wrong)
+
+
+def test_a_failed_lookup_raises(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    publish(cluster, "another")
+    with pytest.raises(RuntimeError, match="sheaf: unknown_table"):
+        sparse(*BATCH)
+    publish(cluster, table)
+    scripted = torch.jit.script(sparse)
+    hasty = Embeddings(cluster, features(table), deadline_ms=50, dims={table: DIM})
+    servers = [server["pid"] for role in ("shard", "router") for server in cluster.processes(role)]
+    with paused(servers), pytest.raises(RuntimeError, match=r"sheaf: (deadline|unavailable)"):
+        hasty(*BATCH)
+    for dim in (DIM // 2, DIM * 2):
+        sheaf.publish(cluster, {table: (torch.arange(ROWS), torch.ones(ROWS, dim))}, allow_reshape=True)
+        with pytest.raises(RuntimeError, match=f"has {dim} dimensions, but the model was made for {DIM}"):
+            scripted(*BATCH)
+
+
+def test_it_connects_lazily_and_tries_again(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    _, version = publish(cluster, table, model="ctr")
+    options: dict[str, Any] = {"model": "ctr", "deadline_ms": DEADLINE_MS, "dims": {table: DIM}}
+    model = exported(Embeddings(tmp_path / "later", features(table), **options)).module()
+    with pytest.raises(RuntimeError, match="later"):
+        model(*BATCH)
+    (tmp_path / "later").symlink_to(cluster.folder)
+    with ThreadPoolExecutor(8) as pool:
+        assert set(pool.map(lambda _: model(*BATCH).version.item(), range(64))) == {version}
+
+    sheaf.drop_model(cluster, "ctr", force=True)
+    _, version = publish(cluster, table, model="ctr")
+    with pytest.raises(RuntimeError, match="dropped"):
+        model(*BATCH)
+    sheaf.torch.disconnect()
+    assert model(*BATCH).version == version
+
+
+def version_read_by(sparse: Embeddings) -> int:
+    return int(sparse(*BATCH).version)
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_a_worker_connects_by_itself(cluster: Cluster, table: str, sparse: Embeddings, method: str) -> None:
+    _, version = publish(cluster, table)
+    assert version_read_by(sparse) == version
+    with multiprocessing.get_context(method).Pool(1) as pool:
+        _, version = publish(cluster, table)
+        assert (
+            pool.apply_async(version_read_by, [sparse]).get(PATIENCE_S) == version_read_by(sparse) == version
+        )
+
+
+LOAD_AND_READ = """
+import os, sys, pytest, torch, sheaf.torch
+inputs = torch.arange(6), torch.ones(6, dtype=torch.int64)
+models = torch.jit.load("sparse.pt"), torch.export.load("sparse.pt2").module()
+for model in models:
+    pytest.raises(RuntimeError, model, *inputs).match("set SHEAF_CLUSTER")
+os.environ["SHEAF_CLUSTER"] = sys.argv[1]
+print([int(model(*inputs).version) for model in models])
+"""
+
+
+def test_a_saved_model_does_not_say_where_its_cluster_is(
+    cluster: Cluster, table: str, sparse: Embeddings, tmp_path: Path
+) -> None:
+    publish(cluster, table)
+    torch.jit.script(sparse).save(tmp_path / "sparse.pt")
+    torch.export.save(exported(sparse), tmp_path / "sparse.pt2")
+    for saved in tmp_path.iterdir():
+        with zipfile.ZipFile(saved) as archive:
+            assert not any(bytes(cluster.folder) in archive.read(name) for name in archive.namelist())
+    _, version = publish(cluster, table)
+    assert run(sys.executable, "-c", LOAD_AND_READ, cluster.folder, cwd=tmp_path) == f"{[version] * 2}\n"
+
+
+def test_the_operator_declares_what_pytorch_does() -> None:
+    folders = [f"-I{folder}" for folder in include_paths()]
+    run(
+        "c++",
+        "-fsyntax-only",
+        *folders,
+        "-include",
+        "torch/csrc/stable/c/shim.h",
+        ROOT / "src/pytorch/stable_abi.h",
+    )
