@@ -11,7 +11,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kRestAfterShortage = 1s;
-constexpr int kBulkNiceness = 5;
+constexpr int kBulkNiceness = 10;
 constexpr uint64_t kRowsPerCachedRow = 1000;
 constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
 // Thousands of clients refill at each cut-over, each at about the rate of its own lookups.

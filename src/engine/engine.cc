@@ -217,9 +217,12 @@ void Engine::Enqueue(PendingLookup lookup) {
   const VersionPtr version = queue_routes_->VersionFor(lookup);
   const size_t row_bytes = version ? version->RowBytesOf(lookup) : 0;
   queue_.Add(std::move(lookup), row_bytes);
+  DecideSoon(std::move(lock));
+}
+
+void Engine::DecideSoon(std::unique_lock<std::mutex> lock) {
   const std::optional<size_t> own = OwnThread();
   if (!own) return Decide(std::move(lock));
-  // The rest of this turn of the loop may bring more.
   if (std::exchange(decision_posted_, true)) return;
   workers_[*own]->loop().Post([this] {
     std::unique_lock deciding(queue_mutex_);
@@ -250,7 +253,7 @@ void Engine::ReviewQueue() {
 void Engine::Release(size_t thread, size_t bytes, size_t late_bytes) {
   std::unique_lock lock(queue_mutex_);
   queue_.Release(thread, bytes, late_bytes);
-  if (!queue_.empty()) Decide(std::move(lock));
+  if (!queue_.empty()) DecideSoon(std::move(lock));
 }
 
 void Engine::OnSlowLookup(const std::string& trace) { LogWarning(trace); }

@@ -93,7 +93,9 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   void MakeCancellable(PendingLookup& lookup);
   void ReviewQueue();
   std::optional<size_t> OwnThread() const;
-  // Acts on the queue's decisions. Takes over a lock on queue_mutex_.
+  // These act on the queue's decisions, and take over a lock on queue_mutex_. One of the engine's own threads
+  // first reads what its sockets hold.
+  void DecideSoon(std::unique_lock<std::mutex> lock);
   void Decide(std::unique_lock<std::mutex> lock);
 
   LookupTally tally_;

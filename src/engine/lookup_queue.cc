@@ -6,8 +6,8 @@ namespace sheaf {
 namespace {
 
 constexpr size_t kFullBatchBytes = size_t{4} << 20;
-constexpr Duration kLongestWindow = 1ms;
-constexpr int kDeadlinePerWindow = 12;
+constexpr Duration kWindow = 1ms;
+constexpr int kDeadlinePerCycle = 5;
 constexpr size_t kLookupsWorthWaitingFor = 4;
 constexpr int kDeadlinePerWait = 3;
 // The limit on bytes in flight, for each thread, and how a lookup's bytes move it.
@@ -25,6 +25,8 @@ constexpr size_t kMostWaitingBytes = size_t{1} << 30;  // of answers; what waits
 constexpr Duration kLeastShedInterval = 500us;
 constexpr int kWaitPerShedInterval = 64;
 
+Duration PatienceOf(const PendingLookup& lookup) { return std::min(lookup.patience, kWindow); }
+
 Time ShedAt(const PendingLookup& lookup) {
   return lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerWait);
 }
@@ -36,9 +38,8 @@ LookupQueue::LookupQueue(size_t threads) : thread_bytes_(threads), limit_(kMostT
 void LookupQueue::Add(PendingLookup lookup, size_t row_bytes) {
   lookup.admitted_bytes = std::min(
       kMostLookupBytes, kBytesPerLookup + std::max(row_bytes, lookup.request.ids.size() * kLeastRowBytes));
-  const Duration window = std::min(kLongestWindow, (lookup.deadline - lookup.arrived) / kDeadlinePerWindow);
-  window_ = std::min(window_, window);
-  patience_ = std::min({patience_, window, lookup.patience});
+  patience_ += PatienceOf(lookup);
+  leave_by_ = std::min(leave_by_, lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerCycle));
   shed_at_ = std::min(shed_at_, ShedAt(lookup));
   waiting_bytes_ += lookup.admitted_bytes;
   uint64_t& turn = last_turns_[lookup.caller];
@@ -66,9 +67,7 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
       decisions.is_blocked = !waiting_.empty();
       break;
     }
-    Time leave_by = last_departure_ + (bytes_in_flight_ > 0 ? window_ : patience_);
-    if (last_batch_size_ >= kLookupsWorthWaitingFor)
-      leave_by = std::max(leave_by, last_departure_ + (2 * patience_));
+    const Time leave_by = std::min(leave_by_, last_departure_ + Cycle());
     if (waiting_bytes_ < kFullBatchBytes && now < leave_by) {
       decisions.decide_again_at = leave_by;
       break;
@@ -78,6 +77,12 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
     last_batch_size_ = decisions.dispatches.back().lookups.size();
   }
   return decisions;
+}
+
+Duration LookupQueue::Cycle() const {
+  // A lookup comes half-way through a cycle, on average.
+  const int factor = last_batch_size_ >= kLookupsWorthWaitingFor ? 2 : 1;
+  return std::max(factor * patience_ / std::ssize(waiting_), bytes_in_flight_ > 0 ? kWindow : 0ns);
 }
 
 std::optional<size_t> LookupQueue::ChooseThread(std::optional<size_t> own_thread) const {
@@ -96,6 +101,7 @@ LookupQueue::Dispatch LookupQueue::TakeBatch(size_t thread) {
     std::ranges::pop_heap(waiting_, std::greater(), &Waiting::turn);
     turn_ = std::max(turn_, waiting_.back().turn - next_bytes);
     bytes += next_bytes;
+    patience_ -= PatienceOf(waiting_.back().lookup);
     dispatch.lookups.push_back(std::move(waiting_.back().lookup));
   }
   waiting_bytes_ -= bytes;
@@ -115,6 +121,7 @@ void LookupQueue::Shed(Time now, std::vector<PendingLookup>& refused) {
   for (Waiting& waiting : all) {
     PendingLookup& lookup = waiting.lookup;
     if (now >= ShedAt(lookup) || lookup.cancelled() || waiting_bytes_ > room) {
+      patience_ -= PatienceOf(lookup);
       refused.push_back(std::move(lookup));
       continue;
     }
@@ -131,8 +138,8 @@ void LookupQueue::Shed(Time now, std::vector<PendingLookup>& refused) {
 void LookupQueue::ForgetIfEmpty() {
   if (!waiting_.empty()) return;
   last_turns_.clear();
-  window_ = patience_ = Duration::max();
-  shed_at_ = kNever;
+  patience_ = 0ns;
+  leave_by_ = shed_at_ = kNever;
 }
 
 std::vector<PendingLookup> LookupQueue::TakeAll() {

@@ -11,10 +11,12 @@
 
 namespace sheaf {
 
-// 1. A batch leaves when it is full, or a short window after the last one left. With nothing in flight, it
-//    waits only as long as its lookups say that they gladly would. While batches do gather several, the next
-//    may leave twice that long after the last, so that a lookup waits that long on average. With one queue
-//    for all threads, a batch fills as many times faster as there are threads.
+// 1. A batch leaves when it is full, or one cycle after the last one left. The cycle is as long as its
+// lookups
+//    say that they would gladly wait, or twice that while batches gather several. Their mean counts, so a
+//    hurried one does not undo the merging for all. While others are in flight it is at least a short window.
+//    No lookup waits for company for over a fifth of its time. With one queue for all threads, a batch fills
+//    as many times faster as there are threads.
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
 //    with each lookup that uses nearly all its time, and grows with each that does not.
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
@@ -55,6 +57,7 @@ class LookupQueue {
     uint64_t turn;  // the bytes that its caller will have been served by then
   };
 
+  Duration Cycle() const;
   std::optional<size_t> ChooseThread(std::optional<size_t> own_thread) const;
   Dispatch TakeBatch(size_t thread);
   void Shed(Time now, std::vector<PendingLookup>& refused);
@@ -64,9 +67,9 @@ class LookupQueue {
   size_t waiting_bytes_ = 0;
   uint64_t turn_ = 0;                                  // of the last lookup to leave
   std::unordered_map<uint64_t, uint64_t> last_turns_;  // by caller
-  Duration window_ = Duration::max();                  // the least of those waiting
-  Duration patience_ = Duration::max();                // likewise
-  Time shed_at_ = kNever;                              // likewise, or earlier
+  Duration patience_{};                                // the sum of those waiting
+  Time leave_by_ = kNever;                             // the earliest of those waiting, or earlier
+  Time shed_at_ = kNever;                              // likewise
   Time last_departure_;
   size_t last_batch_size_ = 0;
   std::vector<size_t> thread_bytes_;  // in flight

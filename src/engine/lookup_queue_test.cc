@@ -48,8 +48,22 @@ TEST_F(LookupQueueTest, WithNothingInFlightOnlyAPatientLookupWaitsForCompany) {
   for (int i = 0; i < 3; ++i, now_ += 10us) Finish(Offer().dispatches.at(0));
   patience_ = 500us;
   EXPECT_EQ(Offer().decide_again_at, now_ + 490us);
+}
+
+TEST_F(LookupQueueTest, AHurriedLookupShortensTheCycleOnlyByItsShare) {
+  Finish(Offer().dispatches.at(0));
+  patience_ = 1ms;
+  for (int i = 0; i < 9; ++i) Offer();
   patience_ = 0us;
-  EXPECT_EQ(Offer().dispatches.at(0).lookups.size(), 2);
+  EXPECT_EQ(Offer().decide_again_at, now_ + 900us);
+  EXPECT_EQ(queue_.Decide(now_ + 900us).dispatches.at(0).lookups.size(), 10);
+}
+
+TEST_F(LookupQueueTest, NoLookupSpendsMuchOfItsTimeWaitingForCompany) {
+  Finish(Offer().dispatches.at(0));
+  patience_ = 1ms;
+  for (int i = 0; i < 9; ++i) Offer();
+  EXPECT_EQ(Offer(1ms).decide_again_at, now_ + 200us);
 }
 
 TEST_F(LookupQueueTest, PatientLookupsWaitLongerOnlyWhileBatchesGatherSeveral) {

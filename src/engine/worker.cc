@@ -39,9 +39,8 @@ void Worker::Start(std::vector<PendingLookup> lookups) {
   };
   const bool posted = loop_->Post([this, waiting, cancel] {
     if (!parts_) return cancel();
-    const Time now = Now();
-    parts_->runner.Start(std::move(*waiting), now);
-    Advance(now);
+    parts_->runner.Start(std::move(*waiting), Now());
+    AdvanceAtEndOfTurn();
   });
   if (!posted) cancel();
 }
@@ -50,6 +49,14 @@ void Worker::Review() {
   if (!parts_) return;
   parts_->runner.ReviewAll(Now());
   Advance(Now());
+}
+
+void Worker::AdvanceAtEndOfTurn() {
+  if (std::exchange(advance_is_deferred_, true)) return;
+  loop_->Defer([this] {
+    advance_is_deferred_ = false;
+    if (parts_) Advance(Now());
+  });
 }
 
 void Worker::Advance(Time now) {

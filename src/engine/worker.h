@@ -11,7 +11,10 @@
 namespace sheaf {
 
 // One thread does everything for a batch, so its rows stay in one processor's caches, and a stalled thread
-// holds up no other's. All methods may be called from any thread.
+// holds up no other's. Each turn of its loop reads all that has come, then sends the batches that are due,
+// and only then answers: so no batch leaves without a lookup that came while others were being answered.
+//
+// All methods may be called from any thread.
 class Worker final : private Links::Owner {
  public:
   struct Options {
@@ -50,8 +53,9 @@ class Worker final : private Links::Owner {
  private:
   struct Parts;
 
-  void OnCallerNews() override { Advance(Now()); }
+  void OnCallerNews() override { AdvanceAtEndOfTurn(); }
 
+  void AdvanceAtEndOfTurn();
   void Advance(Time now);
   void Review();
   void Tick();
@@ -63,6 +67,7 @@ class Worker final : private Links::Owner {
   // The loop's thread only.
   std::unique_ptr<Parts> parts_;  // null once stopped
   std::shared_ptr<const std::vector<Peer>> peers_;
+  bool advance_is_deferred_ = false;
   Time tick_at_ = kNever;
   EventLoop::Timer timer_;
 };

@@ -154,9 +154,11 @@ void EventLoop::Run() {
   while (running_) {
     ServeSockets();
     RunPosted();
+    RunDeferred();
   }
   for (;;) {
     RunPosted();
+    RunDeferred();
     while (!timers_.empty()) timers_.extract(timers_.begin());  // what they own may still use the loop
     const std::lock_guard lock(mutex_);
     stopped_ = posted_.empty();
@@ -240,6 +242,12 @@ void EventLoop::RunPosted() {
     has_posted_.store(false, std::memory_order_relaxed);
   }
   for (Task& task : tasks) std::exchange(task, nullptr)();
+}
+
+void EventLoop::RunDeferred() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a task may defer another
+  for (size_t i = 0; i < deferred_.size(); ++i) std::exchange(deferred_[i], nullptr)();
+  deferred_.clear();
 }
 
 void EventLoop::RunTimers() {

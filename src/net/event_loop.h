@@ -22,8 +22,8 @@
 
 namespace sheaf {
 
-// Each turn serves ready sockets first, then posted work, then timers. So a timer that fires has seen
-// everything that arrived before the turn began.
+// Each turn serves ready sockets first, then posted work, then timers, then deferred work. So a timer that
+// fires has seen everything that arrived before the turn began.
 class EventLoop {
  public:
   using Task = std::function<void()>;
@@ -67,6 +67,8 @@ class EventLoop {
   Timer After(Duration delay, Task task) { return At(Now() + delay, std::move(task)); }
   // Does nothing if the timer has fired or is a default one.
   void Cancel(Timer timer) { timers_.erase(timer); }
+  // Runs the task at the end of this turn. What it posts waits until the sockets have been served again.
+  void Defer(Task task) { deferred_.push_back(std::move(task)); }
   // Two ways to be woken less often. Each applies to the next sleep only, which posted work and timers still
   // end.
   //
@@ -90,6 +92,7 @@ class EventLoop {
   void ServeSockets();
   void RunPosted();
   void RunTimers();
+  void RunDeferred();
   void Dispatch(std::span<epoll_event> events);
   bool Control(int operation, int fd, uint32_t events, void* target);
 
@@ -102,6 +105,7 @@ class EventLoop {
   std::vector<std::shared_ptr<Watcher>> unwatched_;
   std::map<Timer, Task> timers_;
   uint64_t timers_made_ = 0;
+  std::vector<Task> deferred_;
   WakeModerator moderator_;
   std::optional<Doze> doze_;
   bool wake_is_set_ = false;

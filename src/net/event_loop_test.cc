@@ -37,13 +37,14 @@ TEST(EventLoopTest, TimersFireWhereTheNewerWaitIsRefused) {
   });
 }
 
+struct Ready : EventLoop::Watcher {
+  void OnEvents(uint32_t /*events*/) override { action(); }
+  Fd fd{eventfd(1, 0)};
+  std::function<void()> action;
+};
+
 // Both are ready in one turn, and whichever is served first unwatches both.
 TEST(EventLoopTest, AWatcherThatIsUnwatchedGetsNoMoreOfThatTurnsEvents) {
-  struct Ready : EventLoop::Watcher {
-    void OnEvents(uint32_t /*events*/) override { action(); }
-    Fd fd{eventfd(1, 0)};
-    std::function<void()> action;
-  };
   EventLoop loop("test");
   int served = 0;
   std::promise<void> turn_over;
@@ -59,6 +60,30 @@ TEST(EventLoopTest, AWatcherThatIsUnwatchedGetsNoMoreOfThatTurnsEvents) {
   });
   turn_over.get_future().wait();
   EXPECT_EQ(served, 1);
+}
+
+TEST(EventLoopTest, DeferredWorkEndsATurnAndWhatItPostsFollowsTheSockets) {
+  EventLoop loop("test");
+  std::string order;
+  std::promise<void> over;
+  const auto ready = std::make_shared<Ready>();
+  ready->action = [&] {
+    order += " socket";
+    loop.Unwatch(ready->fd.get());
+  };
+  loop.Post([&] {
+    loop.Defer([&] {
+      order += " deferred";
+      loop.Post([&] {
+        order += " posted";
+        over.set_value();
+      });
+      ASSERT_TRUE(loop.Watch(ready->fd.get(), EPOLLIN, ready).ok());
+    });
+    order += "first";
+  });
+  over.get_future().wait();
+  EXPECT_EQ(order, "first deferred socket posted");
 }
 
 TEST(EventLoopTest, AShortageOfDescriptorsOrThreadsIsAnError) {

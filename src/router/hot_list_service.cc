@@ -8,7 +8,7 @@
 namespace sheaf {
 namespace {
 
-constexpr int kNiceness = 5;
+constexpr int kNiceness = 10;
 constexpr size_t kMostListedIds = 500'000;
 constexpr size_t kMostWatchers = 20'000;
 constexpr Duration kLeastTurn = 1ms;

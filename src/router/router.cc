@@ -205,7 +205,6 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   lookup.doubted_at = &security_.identity().doubted_at();
   lookup.caller = responder.connection_id();
   lookup.patience = header.patience_us * 1us;
-  EventLoop::Current()->OfferPatience(lookup.patience);
   if (header.is_a_read()) model.reads.Note();
   Submit(model, vouches, std::move(lookup),
          [this, &model, payload = std::move(payload), responder](const Answer& answer) {
