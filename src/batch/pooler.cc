@@ -49,7 +49,8 @@ template <Isa kIsa, ElementType kType, bool kWeighted, size_t kLanes, size_t kVe
     const float weight = kWeighted ? stretch.weights[i] : 1.0F;
     const auto [scale, bias] = lanes::ScalingOf<kIsa, kType>(row, stretch.dim);
     // Only a block of one column can start within a byte, and an even dimension leaves none.
-    const std::byte* const block = row + lanes::OffsetOf(kType, first);
+    const std::byte* block = row + lanes::OffsetOf(kType, first);
+    asm("" : "+r"(block));  // or GCC spends a register on each vector's offset
 #pragma GCC unroll 8
     for (size_t v = 0; v < kVectors; ++v) {
       Floats values;
