@@ -16,9 +16,9 @@ EncodedView::EncodedView(const View& view)
 }
 
 Bytes EncodedView::Answer(const GetViewRequest& request, CutOverTimes cut_overs) const {
-  // Such a reader has no version to switch from.
-  if (!request.base || request.base->pieces.empty() || request.base->pieces.size() > kPiecesInRequest)
-    return whole_reply_;
+  // A reader with no base has no version to switch from.
+  if (!request.base || request.base->pieces.size() > kPiecesInRequest) return whole_reply_;
+  if (request.base->pieces.empty() && cut_overs.empty()) return whole_reply_;
   return Encode(GetViewReply{.patch = MakePatch(*request.base, encoded_), .cut_overs = std::move(cut_overs)});
 }
 
