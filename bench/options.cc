@@ -129,6 +129,8 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
     return layout;
   }
 
+  if (cores.is_split)
+    layout.threads_per_node = std::max(server_cores / (layout.shards * layout.replicas), 1U);
   layout.routers = options.routers.value_or(std::max(router_cores / kCoresPerRouter, kFewestRouters));
   const double cache_factor = options.no_cache ? 0 : options.cache_factor;
   layout.router_cache_share = cache_factor * kLargeCacheShare;

@@ -56,6 +56,7 @@ struct Layout {
   bool pin = false;
   uint32_t shards = 0;
   uint32_t replicas = 0;
+  uint32_t threads_per_node = 1;  // One for each core of its own, as on a machine of its own.
   uint32_t routers = 0;
   uint32_t clients = 0;
   uint32_t threads_per_client = 0;

@@ -64,6 +64,12 @@ TEST(Layout, NodesAreDealtOverAllCoresAndNoTwoReplicasOfAShardShareOne) {
   }
 }
 
+TEST(Layout, FewNodesGetAThreadForEachOfTheirCores) {
+  EXPECT_EQ(MakeLayout({.shards = 1, .client_cores = 3, .router_cores = 1}, TenCores())->threads_per_node, 2);
+  EXPECT_EQ(MakeLayout({.shards = 2, .client_cores = 3, .router_cores = 1}, TenCores())->threads_per_node, 1);
+  EXPECT_EQ(MakeLayout({}, TenCores())->threads_per_node, 1);
+}
+
 TEST(Layout, CoresGoToTheRoleThatLacksThem) {
   CoreList cores(24);
   std::iota(cores.begin(), cores.end(), 0);

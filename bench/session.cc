@@ -381,6 +381,7 @@ std::map<std::string, std::string> Session::DescribeSetup() const {
   }
   if (fleet_) setup["batching"] = Cat(layout_.batch_us, " us, ", layout_.keys_per_command, " keys a command");
   if (cluster_ && options_.cluster.empty()) setup["routers"] = Cat(layout_.routers);
+  if (layout_.threads_per_node > 1) setup["node_threads"] = Cat(layout_.threads_per_node);
   if (cluster_ && options_.no_rebalance) setup["plan"] = "first";
   if (cluster_ && options_.cache_factor != 1) setup["cache_factor"] = Cat(options_.cache_factor);
   if (options_.loss_percent > 0) setup["loss"] = Cat(options_.loss_percent, '%');

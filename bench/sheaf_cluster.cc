@@ -52,15 +52,17 @@ Status SheafCluster::StartOwn(uint64_t router_cache_bytes) {
   LogInfo("starting ", layout_.shards, " shards x ", layout_.replicas, " replicas and ", layout_.routers,
           " routers");
   path_ = ClusterDirIn(options_.work_dir);
-  SHEAF_ASSIGN(local_, LocalCluster::Create(path_,
-                                            {.shards = layout_.shards,
-                                             .replicas = layout_.replicas,
-                                             .routers = layout_.routers,
-                                             .insecure = options_.insecure,
-                                             .router_threads = options_.router_threads.value_or(0),
-                                             .router_defences = !options_.no_defences,
-                                             .router_config = RouterConfigFor(router_cache_bytes)},
-                                            options_.program));
+  SHEAF_ASSIGN(local_,
+               LocalCluster::Create(path_,
+                                    {.shards = layout_.shards,
+                                     .replicas = layout_.replicas,
+                                     .routers = layout_.routers,
+                                     .insecure = options_.insecure,
+                                     .router_threads = options_.router_threads.value_or(0),
+                                     .router_defences = !options_.no_defences,
+                                     .shard_config = Cat("threads = ", layout_.threads_per_node, '\n'),
+                                     .router_config = RouterConfigFor(router_cache_bytes)},
+                                    options_.program));
   for (const LocalProcess& router : local_->WithRole(ProcessRole::kRouter)) {
     const ScopedCores inherited(CoresOf(router));
     SHEAF_TRY(local_->Launch({router.name}));
@@ -96,9 +98,12 @@ Status SheafCluster::PinNodeThreads(const LocalProcess& process) const {
   const std::optional<pid_t> pid = local_->Pid(process.name);
   const CoreList& cores = layout_.cores.servers;
   if (!pid || !layout_.pin || !process.shard || cores.size() < layout_.replicas) return {};
-  const int core =
-      CoreOfReplica(cores, *process.shard, layout_.shards, process.replica.value_or(0), layout_.replicas);
-  if (PinThreads(*pid, kServingThread, {core})) return {};
+  const uint32_t replica = process.replica.value_or(0), nodes = layout_.shards * layout_.replicas;
+  const CoreList own =
+      layout_.threads_per_node > 1
+          ? ShareOfCores(cores, (*process.shard * layout_.replicas) + replica, nodes)
+          : CoreList{CoreOfReplica(cores, *process.shard, layout_.shards, replica, layout_.replicas)};
+  if (PinThreads(*pid, kServingThread, own)) return {};
   return Error(Code::kNotFound, process.name, " has no thread called ", kServingThread,
                " to pin; add --no-pin");
 }
