@@ -47,18 +47,6 @@ int main(int, char** argv) {
   return status != 0 || !publisher->Cancel(draft->key).ok();
 }
 """
-DAEMON_THREADS = """
-import sys, threading, sheaf
-client, started = sheaf.Client(sys.argv[1]), threading.Barrier(5)
-def read():
-    started.wait()
-    while True:
-        client.lookup({sys.argv[2]: [1]}, deadline_ms=10_000)
-for _ in range(4):
-    threading.Thread(target=read, daemon=True).start()
-started.wait()
-client.lookup({sys.argv[2]: [1]}, deadline_ms=10_000)
-"""
 
 
 def build(program: Path, *arguments: object, compiler: str = "cc", library: str = "sheaf") -> Path:
@@ -138,7 +126,10 @@ def test_the_old_string_abi_is_refused() -> None:
 def test_python_exits_cleanly_under_daemon_threads(cluster: Cluster, table: str) -> None:
     sheaf.publish(cluster, {table: ROWS})
     for _ in range(3):
-        assert output_of(sys.executable, "-c", DAEMON_THREADS, cluster.folder, table) == ""
+        assert (
+            output_of(sys.executable, ROOT / "tests/interfaces/daemon_threads.py", cluster.folder, table)
+            == ""
+        )
 
 
 def test_a_signal_ends_a_connect_and_a_lookup(cluster: Cluster, table: str, client: sheaf.Client) -> None:

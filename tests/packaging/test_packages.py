@@ -11,7 +11,6 @@ import pytest
 
 from tests.interfaces.languages import build_go, build_java
 from tests.interfaces.support import ROOT, Cluster, run, running_cluster
-from tests.interfaces.test_hosts import DAEMON_THREADS
 
 BARE = {"PATH": "/usr/bin:/bin"}
 DEBIAN_PYTHON = "/usr/bin/python3"
@@ -141,4 +140,11 @@ def test_the_wheel_works_on_a_later_python(cluster: Cluster, tmp_path: Path) -> 
     )
     environment = BARE | {"PYTHONPATH": str(tmp_path)}
     run(python, "-c", MAIN_JOB, cluster.folder, tmp_path, env=environment, cwd=tmp_path)
-    run(python, "-c", DAEMON_THREADS, cluster.folder, "t", env=environment, cwd=tmp_path)
+    run(
+        python,
+        ROOT / "tests/interfaces/daemon_threads.py",
+        cluster.folder,
+        "t",
+        env=environment,
+        cwd=tmp_path,
+    )

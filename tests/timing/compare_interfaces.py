@@ -1,7 +1,8 @@
 """Times one lookup at a time through each interface, on a cluster of its own: `make time-interfaces`.
 
 The interfaces take turns, round after round, so that a busy machine slows them all. Each figure is the median
-of the rounds. A Python lookup includes taking the array of every table from its result.
+of the rounds. A Python lookup includes taking the array of every table from its result. The PyTorch
+operator also widens the rows to float32.
 """
 
 import asyncio
@@ -23,6 +24,7 @@ import torch
 from numpy.typing import NDArray
 
 import sheaf
+import sheaf.torch
 from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.interfaces.languages import build_go, build_java
 from tests.interfaces.support import BUILD, DEADLINE_MS, SHEAF, Cluster, run, running_cluster
@@ -53,7 +55,7 @@ async def time_lookups(look_up: Callable[[int], Any], lookups: int) -> Times:
 
 
 def python_interfaces(
-    client: sheaf.Client, caller: Caller, ids: NDArray[np.int64]
+    cluster: Cluster, client: sheaf.Client, caller: Caller, ids: NDArray[np.int64]
 ) -> dict[str, Callable[[int], Any]]:
     names = [f"t{i}" for i in range(ids.shape[1])]
     lengths = np.full(len(names), ids.shape[2])
@@ -61,6 +63,8 @@ def python_interfaces(
     tensors = [{name: torch.from_numpy(some) for name, some in request.items()} for request in dicts]
     jagged = [sheaf.Jagged(names, request.ravel(), lengths) for request in ids]
     messages = [caller.request(*request.items(), min_version=0) for request in dicts]
+    sparse = sheaf.torch.Embeddings(cluster, {name: (name, None) for name in names}, deadline_ms=DEADLINE_MS)
+    inputs = [(torch.from_numpy(request.ravel()), torch.from_numpy(lengths)) for request in ids]
 
     def by_dict(i: int) -> Any:
         return list(client.lookup(dicts[i], deadline_ms=DEADLINE_MS).values())
@@ -79,6 +83,9 @@ def python_interfaces(
     async def by_asyncio(i: int) -> Any:
         return list((await client.lookup_async(dicts[i], deadline_ms=DEADLINE_MS)).values())
 
+    def by_operator(i: int) -> Any:
+        return list(sparse(*inputs[i]).embeddings.values())
+
     def by_grpc(i: int) -> Any:
         return [np.frombuffer(table.rows, np.float16) for table in caller.send(messages[i]).tables]
 
@@ -88,6 +95,7 @@ def python_interfaces(
         "Python, by name": by_name,
         "Python, asyncio": by_asyncio,
         "Python, PyTorch": by_tensors,
+        "PyTorch operator": by_operator,
         "gRPC, grpcio": by_grpc,
     }
 
@@ -140,7 +148,7 @@ def compare(
         arguments.append(f"t{table}=@{ids_file}-{table}")
     rounds: dict[str, list[Times]] = collections.defaultdict(list)
     with sheaf.Client(cluster) as client, contextlib.ExitStack() as running:
-        interfaces = python_interfaces(client, caller, ids)
+        interfaces = python_interfaces(cluster, client, caller, ids)
         programs = {}
         for name, command in commands.items():
             words = [str(word) for word in (*command, name, cluster.folder, ids_file, tables, ids_per_table)]
