@@ -9,8 +9,8 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kLeastSlots = 512;
-constexpr uint32_t kPositionMask = RowFinder::kMostIds - 1;
+constexpr size_t kLeastSlots = 1024;
+constexpr size_t kSlotsPerId = 8;
 constexpr size_t kHitsAhead = 16;
 constexpr size_t kMostPrefetchedBytes = 512;  // The processor follows a longer row by itself.
 
@@ -57,7 +57,7 @@ RowFinder& RowFinder::OfThisThread() {
 
 void RowFinder::Prefetch() const {
   constexpr size_t kUsualIds = 256;
-  PrefetchBytes(last_seen_.data(), std::min(last_seen_.size(), kLeastSlots) * sizeof(uint32_t));
+  PrefetchBytes(last_seen_.data(), std::min(last_seen_.size(), kLeastSlots) * sizeof(uint16_t));
   PrefetchBytes(keys_.data(), std::min(keys_.size(), kUsualIds) * sizeof(uint64_t));
   PrefetchBytes(misses_.data(), std::min(misses_.size(), kUsualIds) * sizeof(uint32_t));
 }
@@ -118,26 +118,23 @@ void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> mi
     for (const uint32_t position : misses) refs[position] = std::exchange(*cursors, *cursors + step);
     return;
   }
-  const size_t slots = std::max(std::bit_ceil(misses.size()), kLeastSlots);
+  const size_t slots = std::max(std::bit_ceil(kSlotsPerId * misses.size()), kLeastSlots);
   if (last_seen_.size() < slots) last_seen_.resize(slots);
   // Private, and new for each run, so that what earlier runs left seldom matches.
   const uint64_t multiplier = Mix(++runs_) | 1;
   const int shift = std::countl_zero(slots) + 1;
   const uint64_t* __restrict keys = keys_.data();
-  uint32_t* __restrict last_seen = last_seen_.data();
+  uint16_t* __restrict last_seen = last_seen_.data();
   for (const uint32_t position : misses) {
     const uint64_t key = keys[position];
-    const uint64_t hash = key * multiplier;
-    const uint32_t mark = (static_cast<uint32_t>(hash >> 16) & ~kPositionMask) | position;
-    const uint32_t seen = std::exchange(last_seen[hash >> shift], mark);
-    if ((seen ^ mark) <= kPositionMask) [[unlikely]] {
-      if (const uint32_t earlier = seen & kPositionMask; earlier < position && keys[earlier] == key) {
-        refs[position] = refs[earlier];
-        continue;
-      }
-    }
+    const uint32_t earlier =
+        std::min<uint32_t>(std::exchange(last_seen[(key * multiplier) >> shift], position), position);
+    const uint32_t distance =
+        (position - earlier) & -static_cast<uint32_t>(keys[earlier] == key);  // 0 if it is new
     RowRef& cursor = cursors[Placement::OffsetOfKey(key, width)];
-    refs[position] = std::exchange(cursor, cursor + step);
+    refs[position] = cursor;
+    refs[position] = refs[position - distance];
+    cursor += step & -static_cast<RowRef>(distance == 0);
   }
 }
 

@@ -21,8 +21,8 @@ namespace sheaf {
 }
 
 // Working memory for one thread. Taking a table at a time keeps that table's part of the cache, and the
-// record of repeats, in the processor's nearest caches. No step branches on whether an ID is cached, since
-// that is unpredictable.
+// record of repeats, in the processor's nearest caches. No step branches on whether an ID is cached or
+// repeated, since that is unpredictable.
 //
 // Repeats are found through a table that remembers only the last ID in each slot, so a few slip through and
 // are fetched twice, which is harmless.
@@ -58,8 +58,8 @@ class RowFinder {
   std::vector<uint64_t> keys_;
   std::vector<uint32_t> misses_;  // positions of the IDs that the cache lacks
   std::vector<uint32_t> hits_;
-  // By key: more bits of it, above a position. Never cleared, always checked.
-  std::vector<uint32_t> last_seen_;
+  // By key, a position. Never cleared, always checked.
+  std::vector<uint16_t> last_seen_;
   uint64_t runs_ = RandomSeed();
 };
 

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <map>
+#include <set>
 
 namespace sheaf {
 namespace {
@@ -36,6 +38,26 @@ TEST(RowFinder, ACachedRowWithAnyFlippedBitIsAMissAndIsNotCarriedOver) {
       field[bit / 8] ^= std::byte{1} << bit % 8;
     }
   }
+}
+
+TEST(RowFinder, NearlyEveryRepeatSharesItsRowAndNoOtherIdDoes) {
+  Random random(1);
+  RowFinder finder;
+  finder.Reseed(1);
+  size_t distinct = 0, fetched = 0;
+  for (int run = 0; run < 200; ++run) {
+    std::vector<uint64_t> ids(1 + random.Below(2000));
+    for (uint64_t& id : ids) id = random.Below(1 + (ids.size() / 2));
+    std::array cursors = {MakeRowRef(1, 0, 0), MakeRowRef(2, 0, 0)};
+    std::vector<RowRef> refs(ids.size());
+    finder.Find({7, 64, cursors, true, nullptr, 0}, ids, refs.data());
+    std::map<RowRef, uint64_t> id_at;
+    for (size_t i = 0; i < ids.size(); ++i) ASSERT_EQ(id_at.emplace(refs[i], ids[i]).first->second, ids[i]);
+    ASSERT_EQ(id_at.size(), IndexOf(cursors[0]) + IndexOf(cursors[1]));
+    fetched += id_at.size();
+    distinct += std::set(ids.begin(), ids.end()).size();
+  }
+  EXPECT_LT(fetched, distinct * 103 / 100);
 }
 
 }  // namespace
