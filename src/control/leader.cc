@@ -181,6 +181,7 @@ class Leader::Impl {
     SHEAF_TRY(request.CheckScope(state_.scope));
     if (!term_.in_force || !proof_.Vouches()) return {Code::kNotLeader, DescribeAwaited({})};
     View view = MakeView(*term_.in_force, request);
+    SHEAF_TRY(request.CheckLevel(view.NeededLevel()));
     GetViewReply answer{.is_outranked = request.IsNewerThan(view.revision, view.mark())};
     if (request.IsOlderThan(view)) answer.view = std::move(view);
     reply(Encode(answer));

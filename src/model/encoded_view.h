@@ -13,7 +13,7 @@ class EncodedView {
   explicit EncodedView(const View& view);
 
   // For a server: the GetViewReply that gives this view.
-  Bytes Answer(const GetViewRequest& request, CutOverTimes cut_overs = {}) const;
+  Result<Bytes> Answer(const GetViewRequest& request, CutOverTimes cut_overs = {}) const;
 
   // For a reader that has this view: what to ask, and the reply with its patch turned into a view.
   const GetViewRequest& request() const { return request_; }
@@ -23,6 +23,7 @@ class EncodedView {
   Outlined encoded_;
   Bytes whole_reply_;
   GetViewRequest request_;
+  uint32_t needed_level_;
 };
 
 }  // namespace sheaf

@@ -32,7 +32,7 @@ TEST(EncodedView, ANewVersionCostsAReaderTheSameInAnyCluster) {
   for (const uint32_t shards : {60, 180, 720}) {
     const EncodedView known(ViewOf(shards, 1, 4));
     const View next = ViewOf(shards, 2, 5);
-    const Bytes reply = EncodedView(next).Answer(known.request());
+    const Bytes reply = *EncodedView(next).Answer(known.request());
     EXPECT_EQ(known.Complete(*Decode<GetViewReply>(reply))->view, next);
     EXPECT_LT(reply.size(), 2500);
     std::cout << shards << " x 3: " << reply.size() << " B in place of " << Encode(next).size() << "\n";
@@ -41,9 +41,19 @@ TEST(EncodedView, ANewVersionCostsAReaderTheSameInAnyCluster) {
 
 TEST(EncodedView, AReaderWithNoViewGetsAWholeOneAndAPatchFitsOnlyItsBase) {
   const View next = ViewOf(60, 2, 5);
-  EXPECT_EQ(Decode<GetViewReply>(EncodedView(next).Answer({}))->view, next);
-  const Bytes reply = EncodedView(next).Answer(EncodedView(ViewOf(60, 1, 4)).request());
+  EXPECT_EQ(Decode<GetViewReply>(*EncodedView(next).Answer({}))->view, next);
+  const Bytes reply = *EncodedView(next).Answer(EncodedView(ViewOf(60, 1, 4)).request());
   EXPECT_FALSE(EncodedView(ViewOf(60, 1, 3)).Complete(*Decode<GetViewReply>(reply)).ok());
+}
+
+TEST(EncodedView, AnOlderReaderIsToldWhyItCannotHaveQuantisedRows) {
+  const GetViewRequest older = *Decode<GetViewRequest>(Encode(Empty()));
+  const GetViewRequest own = *Decode<GetViewRequest>(Encode(GetViewRequest()));
+  View view = ViewOf(1, 1, 2);
+  EXPECT_TRUE(EncodedView(view).Answer(older).ok());
+  view.versions[0].manifest.tables[3].shape.type = ElementType::kInt8Rowwise;
+  EXPECT_TRUE(EncodedView(view).Answer(older).status().message().ends_with("upgrade it"));
+  EXPECT_TRUE(EncodedView(view).Answer(own).ok());
 }
 
 }  // namespace

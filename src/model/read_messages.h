@@ -35,7 +35,13 @@ struct GetViewRequest {
   std::string model = kDefaultModelName;
   bool lists_models = false;  // needs rights to all of them
   Uid known_cluster;          // the known view's founding, which the caller's connection may no longer have
-  SHEAF_FIELDS(known, known_version, base, model, lists_models, known_cluster)
+  uint32_t senders_level = kLowestLevel;  // once decoded; this release always sends its own
+  auto fields() {
+    return std::tie(known, known_version, base, model, lists_models, known_cluster, senders_level);
+  }
+  auto fields() const {
+    return std::tie(known, known_version, base, model, lists_models, known_cluster, kHighestLevel);
+  }
 
   static GetViewRequest Knowing(const View& view) {
     return {.known = view.revision,
@@ -47,6 +53,14 @@ struct GetViewRequest {
   Status CheckScope(const ModelScope& scope) const {
     SHEAF_TRY(ValidateModelName(model));
     return scope.Check(lists_models ? "*" : model);
+  }
+
+  // Takes View::NeededLevel(). The sender would only call such a view malformed.
+  Status CheckLevel(uint32_t needed) const {
+    if (senders_level >= needed) return {};
+    // The one code at which an older client stops trying, and shows the message.
+    return Error(Code::kPermissionDenied, "model ", model,
+                 " has a version with quantised rows, which this client's release cannot read: upgrade it");
   }
 
   bool IsOlderThan(const View& view) const { return IsOlderThan(view.revision, view.mark()); }

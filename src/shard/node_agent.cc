@@ -148,7 +148,8 @@ std::optional<Bytes> NodeAgent::TryView(const Bytes& request) const {
   const auto view = view_.Read([](const std::shared_ptr<const ShownView>& shown) { return shown; });
   const Result<GetViewRequest> message = Decode<GetViewRequest>(request);
   if (view == nullptr || !message.ok()) return std::nullopt;
-  return view->Answer(*message, catalogs_.cut_overs().Tell(context_.host.Now()));
+  const Result<Bytes> reply = view->Answer(*message, catalogs_.cut_overs().Tell(context_.host.Now()));
+  return reply.ok() ? std::optional(*reply) : std::nullopt;
 }
 
 void NodeAgent::Declare() {

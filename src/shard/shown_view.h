@@ -22,7 +22,7 @@ class ShownView {
   uint64_t current() const { return current_; }
 
   // The reply to kGetView.
-  Bytes Answer(const GetViewRequest& request, const CutOverTimes& cut_overs) const {
+  Result<Bytes> Answer(const GetViewRequest& request, const CutOverTimes& cut_overs) const {
     const Revision revision = catalog_->stamp.view_revision();
     if (!request.IsOlderThan(revision, current_))
       return Encode(
