@@ -77,7 +77,8 @@ inline constexpr PooledFeature kUnpooled{.bags = 0, .mode = PoolMode::kNone};
 //
 // A bag's rows are widened to float32, multiplied by their weights, and added in request order, with no fused
 // multiply-add, so every path and processor gives the same bits. Missing IDs are left out, and a mean divides
-// by the number found.
+// by the number found. A row-wise type rounds as PyTorch's operators do, also on every processor:
+// sum = fma(code, scale * weight, sum + bias * weight).
 struct Pooling {
   std::span<const PooledFeature> features;  // one for each feature
   std::span<const uint32_t> lengths;        // one for each bag, by feature: how many IDs it holds

@@ -77,7 +77,9 @@ Result<TableSpec> ParseTable(std::string_view text, bool delta) {
 }
 
 void FolderFlags::AddTo(Command& command) {
-  command.Option("--dtype", &types, "[TABLE=]TYPE: what untyped files hold, such as bfloat16. Never converts")
+  command
+      .Option("--dtype", &types,
+              "[TABLE=]TYPE: what untyped files hold, such as bfloat16 or int8_rowwise. Never converts")
       .Option("--dim", &dims, "[TABLE=]N: the dimension of HugeCTR's emb_vector files")
       .Option("--table", &tables,
               "NAME[=SOURCE]: read only this table from PATH, or rename it; may be repeated")
