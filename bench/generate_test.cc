@@ -102,6 +102,10 @@ TEST(GenerateTest, GustyMixesSizesAndComesInBursts) {
     EXPECT_NEAR(static_cast<double>(schedule.size()) / duration_s, 5000, 150);
     EXPECT_NEAR(static_cast<double>(in_bursts) / (duration_s * 25 / 400), 20'000, 1000);
   }
+  const auto steady = MakeSchedule(workload, {.rate = 4000, .duration_s = 4, .skips_bursts = true});
+  EXPECT_NEAR(
+      std::ranges::count_if(steady, [](const Attempt& attempt) { return attempt.due % 400ms < 25ms; }), 1000,
+      100);
 }
 
 TEST(GenerateTest, GustysHotRowsDriftAndAreAllNewAtThirtyFiveSeconds) {

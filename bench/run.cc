@@ -30,6 +30,7 @@ constexpr double kNearMissShare = 0.9;
 constexpr double kGuessPerCore = 100;
 constexpr int kMostVoidRepeats = 2;  // Of one step of a search.
 constexpr int kMostHalvings = 2;
+constexpr double kShareOfBurstServed = 0.6;  // While it lasts. The rest waits.
 constexpr uint32_t kMostDelayThreads = 8;
 
 // `void_runs` counts the void runs of the search that led to this one.
@@ -224,12 +225,14 @@ class Benchmark {
   Result<bool> FitCores(double rate) {
     if (!fits_cores_ || !session_->layout().cores.is_split) return false;
     Tally tally;
+    // The cores must suit the bursts, in which servers merge far more than between them.
+    const std::optional<Bursts>& bursts = workload_.spec().bursts;
+    const double peak = rate * (bursts ? std::lerp(1, bursts->factor, kShareOfBurstServed) : 1);
     // In an overload, work is refused or goes another way.
     for (int halvings = 0; halvings <= kMostHalvings; ++halvings) {
-      RunPlan plan = CalmPlan(std::ldexp(rate, -halvings), kBriefProbeS);
-      plan.spike_factor = 1;
-      plan.start_unix_s.reset();
-      SHEAF_ASSIGN(tally, Measure(plan));
+      SHEAF_ASSIGN(tally, session_->Measure({.rate = std::ldexp(peak, -halvings),
+                                             .duration_s = kBriefProbeS,
+                                             .skips_bursts = true}));
       if (IsBroken(tally)) {
         SHEAF_TRY(Print(tally, options_.output));
         return Judge(tally);

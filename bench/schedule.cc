@@ -101,7 +101,9 @@ std::string_view FateName(Fate fate) {
 
 std::vector<Attempt> MakeSchedule(const Workload& workload, const LoadShape& shape) {
   Random random(shape.seed);
-  std::vector<Attempt> schedule = MakeArrivals(workload, shape.rate, shape.duration_s, random);
+  std::vector<Attempt> schedule = shape.skips_bursts && workload.spec().bursts && !workload.phases().empty()
+                                      ? MakePoisson(std::nullopt, shape.rate, shape.duration_s, random)
+                                      : MakeArrivals(workload, shape.rate, shape.duration_s, random);
   if (shape.spike_factor > 1) {
     const auto steady = static_cast<ptrdiff_t>(schedule.size());
     const double extra_rate = shape.rate * (shape.spike_factor - 1);

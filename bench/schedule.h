@@ -63,6 +63,7 @@ struct LoadShape {
   double spike_factor = 1;
   uint32_t clients = 1;
   uint64_t seed = 0;
+  bool skips_bursts = false;
 };
 
 inline Duration FromSeconds(double seconds) { return Duration(static_cast<int64_t>(seconds * 1e9)); }

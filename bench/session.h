@@ -25,6 +25,7 @@ struct RunPlan {
   bool later_versions = false;    // At the workload's times, rescaled to the duration.
   bool stop_early = false;        // Once it cannot pass.
   std::optional<double> start_unix_s;
+  bool skips_bursts = false;
 };
 
 class Session {
