@@ -7,4 +7,6 @@ find_package(Torch 2.10 REQUIRED)
 
 add_executable(score score.cc)
 target_compile_features(score PRIVATE cxx_std_20)
+# libtorch may bring a newer libstdc++ than the compiler's.
+target_link_directories(score PRIVATE ${TORCH_INSTALL_PREFIX}/lib)
 target_link_libraries(score PRIVATE sheaf::torch torch)

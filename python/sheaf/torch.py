@@ -21,7 +21,8 @@ if torch.__version__ < (2, 10):
 
 # What a program without Python loads, to run an exported model.
 LIBRARY = Path(__file__).with_name("libsheaf_torch.so")
-_library = ctypes.CDLL(str(LIBRARY))
+# The bare name finds any copy that is loaded already.
+_library = ctypes.CDLL(LIBRARY.name if hasattr(torch.ops.sheaf, "lookup") else str(LIBRARY))
 
 
 class Output(NamedTuple):

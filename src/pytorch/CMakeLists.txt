@@ -6,7 +6,8 @@ add_library(torch_cpu SHARED EXCLUDE_FROM_ALL ${CMAKE_CURRENT_BINARY_DIR}/empty.
 add_library(sheaf_torch SHARED EXCLUDE_FROM_ALL clients.cc operator.cc stack.cc)
 target_link_libraries(sheaf_torch PRIVATE sheaf_guest sheaf_capi $<TARGET_FILE:torch_cpu>)
 add_dependencies(sheaf_torch torch_cpu)
-target_link_options(sheaf_torch PRIVATE LINKER:--no-as-needed LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+target_link_options(sheaf_torch PRIVATE LINKER:--no-as-needed,-z,now
+                    LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 # A program names none of its symbols.
 target_link_options(sheaf_torch INTERFACE LINKER:--no-as-needed)
 set_target_properties(sheaf_torch PROPERTIES

@@ -224,7 +224,8 @@ void NowKernel(uint64_t* stack, uint64_t /*inputs*/, uint64_t /*outputs*/) {
 
 [[gnu::constructor]] void Register() {
   TorchLibraryOpaque* schemas = nullptr;
-  Must(aoti_torch_library_init_def("sheaf", "libsheaf_torch.so", 0, &schemas));
+  // It fails if another copy of this library has been loaded, which then serves.
+  if (aoti_torch_library_init_def("sheaf", "libsheaf_torch.so", 0, &schemas) != 0) return;
   Must(aoti_torch_library_def(schemas, "now(Tensor(a!) moment) -> ()"));
   Must(aoti_torch_library_def(schemas, JaggedLookup::kSchema));
   TorchLibraryOpaque* kernels = nullptr;

@@ -233,7 +233,10 @@ def test_a_worker_connects_by_itself(cluster: Cluster, table: str, sparse: Embed
 
 
 LOAD_AND_READ = """
-import os, sys, pytest, torch, sheaf.torch
+import os, shutil, sys, pytest, torch
+torch.ops.load_library(shutil.copy(sys.argv[2], "first.so"))
+import sheaf.torch
+torch.ops.load_library(shutil.copy(sys.argv[2], "last.so"))
 inputs = torch.arange(6), torch.ones(6, dtype=torch.int64)
 models = torch.jit.load("sparse.pt"), torch.export.load("sparse.pt2").module()
 for model in models:
@@ -253,7 +256,10 @@ def test_a_saved_model_does_not_say_where_its_cluster_is(
         with zipfile.ZipFile(saved) as archive:
             assert not any(bytes(cluster.folder) in archive.read(name) for name in archive.namelist())
     _, version = publish(cluster, table)
-    assert run(sys.executable, "-c", LOAD_AND_READ, cluster.folder, cwd=tmp_path) == f"{[version] * 2}\n"
+    assert (
+        run(sys.executable, "-c", LOAD_AND_READ, cluster.folder, sheaf.torch.LIBRARY, cwd=tmp_path)
+        == f"{[version] * 2}\n"
+    )
 
 
 def test_the_operator_declares_what_pytorch_does() -> None:
