@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kLeastRowBytes = 16;  // below this, most of a row's memory is its key
 constexpr float kLeastHitShare = 0.03F;
+constexpr float kLeastQuietHitShare = 0.25F;
+constexpr double kLeastCrowding = 0.25;  // of the load that a shard would have if its IDs were spread evenly
 
 // For each of the list's tables.
 std::vector<std::optional<uint32_t>> PositionsIn(const Manifest& manifest, const HotList& list) {
@@ -31,6 +33,25 @@ size_t Spend(const Manifest& manifest, const HotList& list, uint64_t& bytes, Tak
     if (take(*table, ChosenId{list.ids[i], list.shares[i]})) bytes -= cost;
   }
   return list.ids.size();
+}
+
+bool CrowdsAShard(const Manifest& manifest, const ChosenIds& chosen, std::span<const float> traffic) {
+  std::vector<double> even(manifest.plan.shards);
+  std::vector<double> excess(manifest.plan.shards);
+  for (size_t table = 0; table < chosen.size(); ++table) {
+    const Placement placement(manifest.plan, manifest.tables[table]);
+    const double copies = placement.copies();
+    double hits = 0;
+    for (const ChosenId& entry : chosen[table]) {
+      hits += entry.share;
+      excess[placement.ShardOf(entry.id, 0)] += entry.share / copies;
+    }
+    for (uint32_t shard = placement.FirstShard(0); shard < placement.FirstShard(1); ++shard) {
+      even[shard] += traffic[table] / copies / placement.width();
+      excess[shard] -= hits / copies / placement.width();
+    }
+  }
+  return std::ranges::max(excess) > kLeastCrowding * std::ranges::max(even);
 }
 
 }  // namespace
@@ -69,7 +90,7 @@ size_t RowsThatFit(const Manifest& manifest, uint64_t cache_bytes) {
 }
 
 ChosenIds ChooseIds(const Manifest& manifest, std::initializer_list<const HotList*> lists,
-                    uint64_t cache_bytes) {
+                    uint64_t cache_bytes, CacheUse use) {
   ChosenIds chosen(manifest.tables.size());
   std::vector<float> traffic(chosen.size());
   for (const HotList* list : lists) {
@@ -96,10 +117,13 @@ ChosenIds ChooseIds(const Manifest& manifest, std::initializer_list<const HotLis
         traffic[*table] = std::max(traffic[*table], listed.share);
     }
   }
+  const float least_share = use == CacheUse::kBusy || CrowdsAShard(manifest, chosen, traffic)
+                                ? kLeastHitShare
+                                : kLeastQuietHitShare;
   for (size_t table = 0; table < chosen.size(); ++table) {
     double hits = 0;
     for (const ChosenId& entry : chosen[table]) hits += entry.share;
-    if (hits < traffic[table] * kLeastHitShare) chosen[table] = {};
+    if (hits < traffic[table] * least_share) chosen[table] = {};
   }
   return chosen;
 }

@@ -52,9 +52,14 @@ struct ChosenId {
 // For each of a manifest's tables. The IDs are distinct, and in ascending order.
 using ChosenIds = std::vector<std::vector<ChosenId>>;
 
+// A busy reader keeps its cache in the processor's. A quiet one finds each row in memory, as a node would,
+// and checks it twice: so a hit costs it about what it saves the nodes (journal/a-cache-that-pays.md).
+enum class CacheUse : uint8_t { kBusy, kQuiet };
+
 // Fills `cache_bytes` from the lists, one after the other. A table is left out if its chosen IDs are so
-// little of its traffic that looking for them would cost more than it saves.
+// little of its traffic that looking for them would cost more than it saves. While the chosen IDs crowd some
+// shard, a quiet reader keeps as many tables as a busy one.
 ChosenIds ChooseIds(const Manifest& manifest, std::initializer_list<const HotList*> lists,
-                    uint64_t cache_bytes);
+                    uint64_t cache_bytes, CacheUse use = CacheUse::kBusy);
 
 }  // namespace sheaf

@@ -39,6 +39,25 @@ TEST(HotList, EvenTrafficIsNotWorthACache) {
   }
 }
 
+TEST(HotList, AQuietReaderCachesOnlyWhatSavesMuchOrCrowdsAShard) {
+  Manifest manifest = kManifest;
+  manifest.plan.shards = 60;
+  const Placement placement(manifest.plan, manifest.tables[0]);
+  const auto kept = [&](CacheUse use, float hit_share, uint32_t shards) {
+    HotList list{.tables = {{"narrow", 1}}};
+    for (uint64_t id = 0; list.ids.size() < 500; ++id) {
+      if (placement.ShardOf(id, 0) < shards) list.ids.push_back(id);
+    }
+    list.table_of.resize(500);
+    list.shares.assign(500, hit_share / 500);
+    return ChooseIds(manifest, {&list}, 32'000, use)[0].size();
+  };
+  EXPECT_EQ(kept(CacheUse::kBusy, 0.12F, 60), 500);
+  EXPECT_EQ(kept(CacheUse::kQuiet, 0.12F, 60), 0);
+  EXPECT_EQ(kept(CacheUse::kQuiet, 0.3F, 60), 500);
+  EXPECT_EQ(kept(CacheUse::kQuiet, 0.04F, 1), 500);
+}
+
 TEST(HotList, AMalformedOneIsRefusedAndRepeatsAreHarmless) {
   HotList list{.tables = {{"wide", 1}, {"wide", 1}}, .ids = {7, 7}, .table_of = {0, 1}, .shares = {1, 1}};
   EXPECT_EQ(ChooseIds(kManifest, {&list}, 5000)[1].size(), 1);

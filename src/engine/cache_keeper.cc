@@ -202,7 +202,8 @@ void CacheKeeper::Review() {
 
 void CacheKeeper::RunRebuild(Rebuild& rebuild) {
   const Manifest& manifest = rebuild.version->manifest();
-  ChosenIds chosen = ChooseIds(manifest, {rebuild.surges.get(), rebuild.steady.get()}, rebuild.cache_bytes);
+  ChosenIds chosen =
+      ChooseIds(manifest, {rebuild.surges.get(), rebuild.steady.get()}, rebuild.cache_bytes, options_.use);
   auto lot = std::make_shared<NewParts>();
   size_t lot_bytes = 0;
   const auto hand_over = [&](bool last) {
@@ -238,7 +239,7 @@ void CacheKeeper::OnRebuilt() {
 
 void CacheKeeper::ReviewSurges() {
   const Manifest& manifest = newest_->manifest();
-  ChosenIds chosen = ChooseIds(manifest, {surges_.get()}, BytesForSurges());
+  ChosenIds chosen = ChooseIds(manifest, {surges_.get()}, BytesForSurges(), options_.use);
   for (size_t table = 0; table < chosen.size(); ++table) {
     if (const CachedRows* large = large_[table].rows.get())
       std::erase_if(chosen[table], [&](const ChosenId& entry) { return large->Find(entry.id).has_value(); });
@@ -322,7 +323,7 @@ void CacheKeeper::MakeOlder(const VersionPtr& version) {
               bytes = cache_bytes_, generation = generation_.load(),
               random = Random(random_.Next())]() mutable {
     const Manifest& manifest = version->manifest();
-    ChosenIds chosen = ChooseIds(manifest, {steady.get()}, bytes);
+    ChosenIds chosen = ChooseIds(manifest, {steady.get()}, bytes, options_.use);
     auto made = std::make_shared<NewParts>();
     for (uint32_t table = 0; table < parts.size() && generation == generation_; ++table) {
       if (parts[table].rows) continue;

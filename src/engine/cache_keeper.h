@@ -40,6 +40,7 @@ class CacheKeeper {
     CacheFiller::Options fills;
     Duration longest_start_delay{};  // of a new version's fill, so that a fleet does not start as one
     Duration row_lifetime = 1h;      // as long as a node takes to check all its rows
+    CacheUse use = CacheUse::kBusy;
   };
 
   CacheKeeper(Host& host, EventLoop& loop, EventLoop& bulk, Options options);

@@ -24,6 +24,12 @@ constexpr Duration kSampleBurst = 250ms;  // of a router's unused allowance
 constexpr Duration kGatherSamplesFor = 20ms;
 constexpr Duration kWaitForFirstReport = 200ms;
 
+CacheKeeper::Options KeeperOptions(const CacheUpkeep::Options& upkeep) {
+  CacheKeeper::Options options = upkeep.in_router ? kRouterPace : kClientPace;
+  options.use = upkeep.use;
+  return options;
+}
+
 uint64_t DefaultCacheBytes(const Manifest& manifest, bool in_router) {
   uint64_t bytes = 0;
   for (const TableEntry& table : manifest.tables) bytes += table.rows * CacheBytesPerRow(table);
@@ -50,7 +56,7 @@ CacheUpkeep::CacheUpkeep(CacheKeeper::Host& host, EventLoop& loop, const Securit
       loop_(loop),
       options_(options),
       bulk_(options.in_router ? std::make_unique<EventLoop>("sheaf-cache") : nullptr),
-      keeper_(*this, loop, bulk_ ? *bulk_ : loop, options.in_router ? kRouterPace : kClientPace) {
+      keeper_(*this, loop, bulk_ ? *bulk_ : loop, KeeperOptions(options)) {
   if (options.in_router) {
     bulk_->Post([] { RunInShortTurns(kBulkNiceness); });
     Learn({});

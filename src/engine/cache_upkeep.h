@@ -31,6 +31,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   struct Options {
     bool in_router = false;
     std::optional<uint64_t> cache_bytes;  // with 0 it only follows versions and samples traffic
+    CacheUse use = CacheUse::kBusy;
   };
 
   // A shortage of threads throws, as it does for an EventLoop.

@@ -63,7 +63,7 @@ Status Engine::StartThreads(const Security& security) {
                   .thread = thread,
                   .most_connections = OpenFileLimit() / kFilesPerConnection / options_.threads,
                   .most_in_process = OpenFileLimit() - (OpenFileLimit() / kFilesPerConnection),
-                  .all_lanes = is_router() || options_.threads > 1,
+                  .all_lanes = is_busy(),
                   .in_router = is_router()},
         .security = security,
         .defences = options_.defences,
@@ -74,7 +74,9 @@ Status Engine::StartThreads(const Security& security) {
   }
   upkeep_ = std::make_unique<CacheUpkeep>(
       static_cast<CacheKeeper::Host&>(*this), shared, security,
-      CacheUpkeep::Options{.in_router = is_router(), .cache_bytes = options_.cluster.cache_bytes});
+      CacheUpkeep::Options{.in_router = is_router(),
+                           .cache_bytes = options_.cluster.cache_bytes,
+                           .use = is_busy() ? CacheUse::kBusy : CacheUse::kQuiet});
   directory_->Start();
   return {};
 }

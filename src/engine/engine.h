@@ -74,6 +74,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   Status StartThreads(const Security& security);
   Result<std::unique_ptr<EventLoop>> StartLoop(const std::string& name) const;
   bool is_router() const { return !options_.router_name.empty(); }
+  bool is_busy() const { return is_router() || options_.threads > 1; }
 
   void OnView(const View& view) override;
   void OnOutage(const Status& outage) override;
