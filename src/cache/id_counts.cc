@@ -1,6 +1,7 @@
 #include "cache/id_counts.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "base/cpu.h"
@@ -13,10 +14,12 @@ constexpr size_t kSpareBuckets = 512;
 
 }  // namespace
 
+// Which way matches, or is the weakest, cannot be predicted, so no loop here branches on it.
 size_t IdCounts::Bucket::Find(uint32_t table, uint64_t id) const {
-  size_t way = 0;
-  while (way < kWays && (ids[way] != id || tallies[way] % kOne != table)) ++way;
-  return way;
+  uint32_t matches = 1U << kWays;
+  for (size_t way = 0; way < kWays; ++way)
+    matches |= uint32_t{((ids[way] ^ id) | ((tallies[way] % kOne) ^ table)) == 0} << way;
+  return std::countr_zero(matches);
 }
 
 void IdCounts::Bucket::Count(uint32_t table, uint64_t id) {
@@ -24,16 +27,17 @@ void IdCounts::Bucket::Count(uint32_t table, uint64_t id) {
     if (tallies[own] <= std::numeric_limits<uint32_t>::max() - kOne) tallies[own] += kOne;
     return;
   }
-  size_t weakest = 0;
-  for (size_t way = 1; way < kWays; ++way)
-    weakest = tallies[way] / kOne < tallies[weakest] / kOne ? way : weakest;
+  uint32_t least = std::numeric_limits<uint32_t>::max();  // a count, above its way
+  for (uint32_t way = 0; way < kWays; ++way) least = std::min(least, (tallies[way] / kOne * kOne) + way);
+  const size_t weakest = least % kOne;
   if (tallies[weakest] / kOne > 1) {
     tallies[weakest] -= kOne;
     return;
   }
   // The newcomer goes last, so that the others that were seen once are replaced before it.
+  const size_t moved = ~size_t{0} << weakest;
   for (size_t way = 0; way + 1 < kWays; ++way) {
-    const size_t from = way + (way >= weakest ? 1 : 0);
+    const size_t from = way + ((moved >> way) & 1);
     ids[way] = ids[from];
     tallies[way] = tallies[from];
   }
@@ -54,11 +58,11 @@ void IdCounts::Observe(const std::string& table_name, std::span<const uint64_t> 
   table.total += ids.size();
   total_ += ids.size();
   const uint32_t number = table.number;
+  std::array<Bucket*, kPrefetchDistance> coming{};
   for (size_t i = 0; i < ids.size() + kPrefetchDistance; ++i) {
-    if (i < ids.size()) Prefetch(&buckets_[BucketOf(number, ids[i])]);
-    if (i < kPrefetchDistance) continue;
-    const uint64_t id = ids[i - kPrefetchDistance];
-    buckets_[BucketOf(number, id)].Count(number, id);
+    Bucket*& bucket = coming[i % kPrefetchDistance];
+    if (i >= kPrefetchDistance) bucket->Count(number, ids[i - kPrefetchDistance]);
+    if (i < ids.size()) Prefetch(bucket = &buckets_[BucketOf(number, ids[i])]);
   }
 }
 

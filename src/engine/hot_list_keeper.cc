@@ -17,7 +17,8 @@ constexpr size_t kOverheadIds = 100;  // what handling any sample costs
 constexpr size_t kMemoryPerListedId = 200;
 constexpr size_t kLeastMemory = 2'000'000;
 constexpr Duration kLeastRankInterval = 250ms;
-constexpr int kRestAfterRanking = 20;  // times the time that it took
+constexpr Duration kSettledRankInterval = 1s;  // each list makes a cache compare all its rows with it
+constexpr int kRestAfterRanking = 20;          // times the time that it took
 
 HotListPtr Stamp(HotList list) {
   list.stamp = RandomSeed();
@@ -77,7 +78,8 @@ void HotListKeeper::Rank() {
   const Time start = Now();
   HotList list = counts_.Rank(2, counts_capacity_);
   list.settled = settled_;
-  next_rank_ = start + std::max(kLeastRankInterval, (Now() - start) * kRestAfterRanking);
+  next_rank_ = start + std::max(settled_ ? kSettledRankInterval : kLeastRankInterval,
+                                (Now() - start) * kRestAfterRanking);
   loop_.Post([this, steady = Stamp(std::move(list))] {
     steady_ = steady;
     on_change_();
