@@ -147,7 +147,7 @@ LookupStats Batch::Assemble(size_t member, std::byte* rows, std::span<const Dest
   }
   std::vector<uint8_t> used(sources_.size());
   RowCopier copier(scattered != pieces.end() ? RefsOf(*scattered) : refs_.as<RowRef>(),
-                   (asker.lacking.empty() ? sources_ : answered).data(), used.data());
+                   asker.lacking.empty() ? sources_.data() : answered.data(), used.data());
   const Buffer blanks((asker.id_count + 1) * sizeof(uint32_t));
   auto* blank = blanks.as<uint32_t>();
   size_t cached_ids = 0;

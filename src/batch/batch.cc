@@ -30,14 +30,14 @@ uint32_t Microseconds(Duration time) { return static_cast<uint32_t>(time / 1us);
 }  // namespace
 
 Batch::Batch(VersionPtr version, std::shared_ptr<const HotCache> cache, uint16_t flags)
-    : version_(std::move(version)),
-      cache_(std::move(cache)),
-      flags_(flags),
-      newest_part_(version_->manifest().tables.size(), kNone) {
+    : version_(std::move(version)), cache_(std::move(cache)), flags_(flags) {
+  newest_part_.assign(version_->manifest().tables.size(), kNone);
   SHEAF_CHECK(!cache_ || cache_->version() == version_->identity());
 }
 
-Batch::~Batch() = default;
+Batch::~Batch() {
+  for (Member* member : members_) std::destroy_at(member);
+}
 
 size_t Batch::RowBytes(const TableEntry& table) const {
   return (flags_ & ShardCallHeader::kChecksums) != 0 ? sizeof(uint64_t) : table.shape.row_bytes();
@@ -54,55 +54,43 @@ bool Batch::is_full() const {
 Status Batch::Add(const PendingLookup& lookup) {
   const Request& request = lookup.request;
   const std::vector<TableEntry>& tables = version_->manifest().tables;
-  auto member = std::make_unique<Member>(*this, lookup);
   const bool named = !lookup.relayed;
+  SchemaPtr schema;
   if (named) {
-    SHEAF_ASSIGN(member->schema, SchemaOf(request));
-    member->asked = {.tables = request.tables, .lengths = request.lengths, .ids = request.ids};
+    SHEAF_ASSIGN(schema, version_->SchemaOf(lookup));
   }
   const size_t features = named ? request.tables.size() : lookup.sections.size();
   const auto feature = [&](size_t i) {
-    return named ? CallSection{member->schema->tables[i], request.lengths[i]} : lookup.sections[i];
+    return named ? CallSection{schema->tables[i], request.lengths[i]} : lookup.sections[i];
   };
 
+  size_t row_bytes = 0;
   for (size_t i = 0; i < features; ++i) {
     const auto [table, count] = feature(i);
     if (table >= tables.size())
       return Error(Code::kInvalidArgument, "the version has no table number ", table);
-    member->total_row_bytes += RowBytes(tables[table]) * count;
+    row_bytes += RowBytes(tables[table]) * count;
   }
-  if (const size_t most = named ? kMaxAnswerBytes : kMaxCallRowBytes; member->total_row_bytes > most) {
-    return Error(Code::kTooLarge, "an answer has at most ", most, " bytes of rows, not ",
-                 member->total_row_bytes);
+  if (const size_t most = named ? kMaxAnswerBytes : kMaxCallRowBytes; row_bytes > most) {
+    return Error(Code::kTooLarge, "an answer has at most ", most, " bytes of rows, not ", row_bytes);
   }
 
   if (members_.empty()) {
     pieces_.reserve(features);
     parts_.reserve(std::min(features, tables.size()));
   }
+  std::pmr::polymorphic_allocator<> allocator(arena_.get());
+  Member* const member = members_.emplace_back(allocator.new_object<Member>(*this, lookup));
+  member->total_row_bytes = row_bytes;
+  if (named) member->asked = {.tables = request.tables, .lengths = request.lengths, .ids = request.ids};
   for (size_t i = 0; i < features; ++i) {
     const auto [table, count] = feature(i);
     AddIds(table, request.ids.subspan(member->id_count, count));
     member->id_count += count;
   }
   member->piece_count = pieces_.size() - member->first_piece;
-  members_.push_back(std::move(member));
+  member->schema = std::move(schema);
   return {};
-}
-
-Result<std::shared_ptr<const Batch::Schema>> Batch::SchemaOf(const Request& request) const {
-  thread_local std::shared_ptr<const Schema> last;
-  if (last && last->version == version_->identity() && std::ranges::equal(request.tables, last->names))
-    return last;
-  Schema schema{.version = version_->identity(), .names = {request.tables.begin(), request.tables.end()}};
-  schema.tables.reserve(request.tables.size());
-  schema.shapes.reserve(request.tables.size());
-  for (const std::string& name : request.tables) {
-    SHEAF_ASSIGN(const uint32_t table, version_->FindTable(name));
-    schema.tables.push_back(table);
-    schema.shapes.push_back(version_->manifest().tables[table].shape);
-  }
-  return last = std::make_shared<const Schema>(std::move(schema));
 }
 
 void Batch::AddIds(uint32_t table, std::span<const uint64_t> ids) {
@@ -141,7 +129,7 @@ void Batch::Plan(const BatchPath& path) {
   RowFinder::OfThisThread().Prefetch();
   AddCacheSources();
   PlaceRefs();
-  CallWriter writer(version_->manifest().plan.shards, first_call_source_);
+  CallWriter writer(version_->manifest().plan.shards, first_call_source_, arena_.get());
   for (size_t number = 0; number < parts_.size(); ++number) {
     // A quiet reader finds none of this in the processor's caches.
     const Part& coming = parts_[std::min(number + 1, parts_.size() - 1)];

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/arena.h"
 #include "base/bytes.h"
 #include "batch/call_writer.h"
 #include "batch/lookup.h"
@@ -83,13 +84,6 @@ class Batch : public std::enable_shared_from_this<Batch> {
  private:
   static constexpr uint32_t kNone = ~uint32_t{0};
 
-  // What a list of table names means in one version. A thread's lookups usually share one.
-  struct Schema {
-    Uid version;
-    std::vector<std::string> names;
-    std::vector<uint32_t> tables;  // positions in the manifest
-    std::vector<TableShape> shapes;
-  };
   // Consecutive IDs of one member, all in one part.
   struct Piece {
     uint32_t part;
@@ -121,7 +115,6 @@ class Batch : public std::enable_shared_from_this<Batch> {
   // Every row of it is zeros, and it has no statuses.
   static RefSource NoRows();
 
-  Result<std::shared_ptr<const Schema>> SchemaOf(const Request& request) const;
   size_t RowBytes(const TableEntry& table) const;
   void AddIds(uint32_t table, std::span<const uint64_t> ids);
   bool CacheIsWorthAsking(const Part& part) const;
@@ -157,19 +150,20 @@ class Batch : public std::enable_shared_from_this<Batch> {
   const VersionPtr version_;
   const std::shared_ptr<const HotCache> cache_;
   const uint16_t flags_;
-  std::vector<std::unique_ptr<Member>> members_;
-  std::vector<Piece> pieces_;
-  std::vector<Part> parts_;
-  std::vector<uint32_t> newest_part_;  // by position in the manifest
+  Arena<size_t{12} << 10> arena_;  // enough for a lookup of forty tables and a dozen calls
+  std::pmr::vector<Member*> members_{arena_.get()};
+  std::pmr::vector<Piece> pieces_{arena_.get()};
+  std::pmr::vector<Part> parts_{arena_.get()};
+  std::pmr::vector<uint32_t> newest_part_{arena_.get()};  // by position in the manifest
   ByGroup<Demand> demand_{};
 
   BatchPath path_;
   Buffer refs_;      // a RowRef for each ID that is not verbatim, by piece
   Buffer messages_;  // of all the calls
   // The first is all zeros, then come the cache's, and then the calls', whose rows are set as replies arrive.
-  std::vector<RefSource> sources_;
+  std::pmr::vector<RefSource> sources_{arena_.get()};
   uint32_t first_call_source_ = 0;
-  std::vector<Call> calls_;
+  std::pmr::vector<Call> calls_{arena_.get()};
   size_t calls_answered_ = 0;
   bool any_partial_reply_ = false;
   bool any_answer_given_ = false;

@@ -10,16 +10,21 @@ namespace sheaf {
 static_assert(CallWriter::kCallRowBytes <= kMaxCallRowBytes && IndexOf(MakeRowRef(0, kMaxCallIds, 0)) != 0);
 static_assert(kMaxSources <= UINT16_MAX && kMaxTables <= UINT16_MAX);
 
-CallWriter::CallWriter(uint32_t shards, uint32_t first_source)
-    : first_source_(first_source), cursors_(shards + 1) {
+CallWriter::CallWriter(uint32_t shards, uint32_t first_source, std::pmr::memory_resource* memory)
+    : first_source_(first_source),
+      cursors_(shards + 1, memory),
+      calls_(memory),
+      sections_(memory),
+      ids_of_source_(memory) {
   constexpr size_t kUsualSections = 512;
   sections_.reserve(kUsualSections);
   SHEAF_CHECK(first_source > 0);
 }
 
 std::span<RowRef> CallWriter::Open(uint32_t first_shard, uint32_t width, size_t ids, size_t row_bytes) {
+  constexpr size_t kUsualCalls = 16;
   open_ = std::span(cursors_).subspan(first_shard == kAnyShard ? cursors_.size() - 1 : first_shard, width);
-  if (calls_.empty()) calls_.reserve(size_t{2} * width);
+  if (calls_.empty()) calls_.reserve(std::max(kUsualCalls, size_t{2} * width));
   for (uint32_t i = 0; i < width; ++i) {
     RowRef& cursor = open_[i];
     if (cursor != 0 && IndexOf(cursor) + ids <= kMaxCallIds && OffsetOf(cursor) + row_bytes <= kCallRowBytes)
@@ -52,7 +57,7 @@ Buffer CallWriter::Finish() {
   PrefetchBytes(messages.data(), std::min(bytes, kMostBytesPrefetched));
 
   ids_of_source_.assign(source_count(), &nowhere_);
-  std::vector<CallSection*> next_sections(calls_.size());
+  std::pmr::vector<CallSection*> next_sections(calls_.size(), calls_.get_allocator());
   for (const Call& call : calls_) {
     if (call.id_count == 0) continue;
     const size_t ids_start = call.start + sizeof(ShardCallHeader);

@@ -1,6 +1,7 @@
 // Lays out a batch's calls, a table at a time, and then writes their messages.
 #pragma once
 
+#include <memory_resource>
 #include <span>
 #include <vector>
 
@@ -30,7 +31,7 @@ class CallWriter {
   };
 
   // The calls become sources, numbered from `first_source`.
-  CallWriter(uint32_t shards, uint32_t first_source);
+  CallWriter(uint32_t shards, uint32_t first_source, std::pmr::memory_resource* memory);
 
   // The next free place in a call to each of those shards, or to a router if the first is kAnyShard. Each has
   // room for the whole run.
@@ -54,11 +55,11 @@ class CallWriter {
   };
 
   const uint32_t first_source_;
-  std::vector<RowRef> cursors_;  // by shard, then the router's; 0 where no call is open
+  std::pmr::vector<RowRef> cursors_;  // by shard, then the router's; 0 where no call is open
   std::span<RowRef> open_;
-  std::vector<Call> calls_;
-  std::vector<Section> sections_;
-  std::vector<uint64_t*> ids_of_source_;
+  std::pmr::vector<Call> calls_;
+  std::pmr::vector<Section> sections_;
+  std::pmr::vector<uint64_t*> ids_of_source_;
   uint64_t nowhere_ = 0;
 };
 

@@ -4,6 +4,8 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "model/shard_call.h"
@@ -25,6 +27,15 @@ class BatchAnswer : public Answer {
 // May be kept, but is used only on the thread that it was delivered on.
 using AnswerPtr = std::shared_ptr<const Answer>;
 
+// What a list of table names means in one version.
+struct Schema {
+  Uid version;
+  std::vector<std::string> names;
+  std::vector<uint32_t> tables;  // positions in the manifest
+  std::vector<TableShape> shapes;
+};
+using SchemaPtr = std::shared_ptr<const Schema>;
+
 struct PendingLookup {
   // Takes its times from `now` and the request's deadline.
   PendingLookup(const Request& asked, Time now, std::function<void(AnswerPtr)> on_answer);
@@ -42,6 +53,7 @@ struct PendingLookup {
   bool relayed = false;
   // If it is relayed: in place of the request's tables and lengths.
   std::span<const CallSection> sections;
+  SchemaPtr schema;  // of the request's tables, if they have been found in some version
   Time arrived;
   Time deadline;
   Time sought_since;  // while it is parked: since when servers have been answering without its version

@@ -44,16 +44,31 @@ Result<uint32_t> VersionRoutes::FindTable(std::string_view name) const {
   return Error(Code::kUnknownTable, "unknown table \"", name, "\" in version ", number());
 }
 
+Result<SchemaPtr> VersionRoutes::SchemaOf(const PendingLookup& lookup) const {
+  if (lookup.schema && lookup.schema->version == identity()) return lookup.schema;
+  const std::span names = lookup.request.tables;
+  const std::lock_guard lock(mutex_);
+  if (last_schema_ && std::ranges::equal(names, last_schema_->names)) return last_schema_;
+  Schema schema{.version = identity(), .names = {names.begin(), names.end()}};
+  schema.tables.reserve(names.size());
+  schema.shapes.reserve(names.size());
+  for (const std::string& name : names) {
+    SHEAF_ASSIGN(const uint32_t table, FindTable(name));
+    schema.tables.push_back(table);
+    schema.shapes.push_back(manifest_.tables[table].shape);
+  }
+  return last_schema_ = std::make_shared<const Schema>(std::move(schema));
+}
+
 size_t VersionRoutes::RowBytesOf(const PendingLookup& lookup) const {
   size_t bytes = 0;
-  const auto add = [&](size_t table, size_t ids) {
-    if (table < manifest_.tables.size()) bytes += ids * manifest_.tables[table].shape.row_bytes();
-  };
-  for (const CallSection& section : lookup.sections) add(section.table, section.count);
-  for (size_t i = 0; i < lookup.request.tables.size(); ++i) {
-    if (const auto found = tables_.find(lookup.request.tables[i]); found != tables_.end())
-      add(found->second, lookup.request.lengths[i]);
+  for (const auto [table, count] : lookup.sections) {
+    if (table < manifest_.tables.size()) bytes += count * manifest_.tables[table].shape.row_bytes();
   }
+  if (lookup.relayed) return bytes;
+  const Result<SchemaPtr> schema = SchemaOf(lookup);
+  for (size_t i = 0; schema.ok() && i < lookup.request.lengths.size(); ++i)
+    bytes += lookup.request.lengths[i] * (*schema)->shapes[i].row_bytes();
   return bytes;
 }
 

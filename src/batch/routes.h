@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string_view>
 #include <unordered_map>
 #include <vector>
@@ -33,7 +34,9 @@ class VersionRoutes {
                                                uint64_t turn, size_t thread) const;
   // The table's position in the manifest, or kUnknownTable.
   Result<uint32_t> FindTable(std::string_view name) const;
-  // Of the rows that the lookup asks for, in the tables that this version has.
+  // Likewise. Most lookups name the same tables as the last did, and only compare the names.
+  Result<SchemaPtr> SchemaOf(const PendingLookup& lookup) const;
+  // Of the rows that the lookup asks for. Too few if this version lacks one of its tables.
   size_t RowBytesOf(const PendingLookup& lookup) const;
   // How many of the shard's holders are replicas. The others have parked copies.
   size_t ReplicasOf(uint32_t shard) const;
@@ -47,6 +50,8 @@ class VersionRoutes {
   std::vector<uint64_t> contents_;
   std::vector<std::vector<PeerId>> holders_;
   std::unordered_map<std::string_view, uint32_t> tables_;
+  mutable std::mutex mutex_;
+  mutable SchemaPtr last_schema_;  // guarded by mutex_
 };
 
 using VersionPtr = std::shared_ptr<const VersionRoutes>;

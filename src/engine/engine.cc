@@ -217,6 +217,9 @@ void Engine::Enqueue(PendingLookup lookup) {
     return worker.Start({std::move(lookup)});
   }
   const VersionPtr version = queue_routes_->VersionFor(lookup);
+  if (version && !lookup.relayed) {
+    if (Result<SchemaPtr> schema = version->SchemaOf(lookup); schema.ok()) lookup.schema = *std::move(schema);
+  }
   const size_t row_bytes = version ? version->RowBytesOf(lookup) : 0;
   queue_.Add(std::move(lookup), row_bytes);
   DecideSoon(std::move(lock));
