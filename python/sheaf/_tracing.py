@@ -40,9 +40,10 @@ def refuse_tracing() -> None:
 
 
 def fx_tracer() -> Any:
-    """The one that is tracing this thread, or None. Its flag is for the whole process."""
+    """The one that is tracing this thread, or None."""
     fx: Any = sys.modules.get(_FX)
-    if getattr(fx, "_is_fx_tracing_flag", False):
+    # The stack decides. This private name only saves the walk while no thread traces.
+    if fx and getattr(fx, "CURRENT_PATCHER", True):
         for frame, _ in traceback.walk_stack(sys._getframe()):
             if frame.f_globals.get("__name__") == _FX and isinstance(frame.f_locals.get("self"), fx.Tracer):
                 return frame.f_locals["self"]

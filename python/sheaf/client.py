@@ -130,8 +130,9 @@ class Reader:
         With `timing`, the result says where the time went.
         """
         refuse_tracing()
-        tables, reply, arrays = self._connection.lookup(
-            request, deadline_ms, min_version, allow_partial, timing, out, self._version
+        # torch.compile of PyTorch 2.14 loses the object of a bound native method.
+        tables, reply, arrays = _native.Connection.lookup(
+            self._connection, request, deadline_ms, min_version, allow_partial, timing, out, self._version
         )
         return LookupResult(tables, reply, arrays)
 

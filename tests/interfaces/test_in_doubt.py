@@ -9,9 +9,11 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import torch
 
 import sheaf
 from sheaf.testing import InMemoryClient
+from sheaf.torch import Embeddings
 from tests.checker.service import LocalCluster, eventually
 from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.interfaces.languages import build_go, build_java
@@ -109,6 +111,12 @@ def test_the_client_for_unit_tests_marks_when_told_to() -> None:
     for in_doubt in (False, True, False):
         client.set_in_doubt(in_doubt)
         assert marks_of(client) == marks_of(client.snapshot(1)) == {(1, in_doubt)}
+
+
+def test_the_pytorch_operator_marks_a_lookup(scene: Scene) -> None:
+    sparse = Embeddings(scene.cluster, {"t": ("t", "sum")}, deadline_ms=DEADLINE_MS)
+    out = sparse(torch.tensor([1]), torch.tensor([1]))
+    assert (out.version.item(), out.in_doubt.item()) == (1, scene.is_stale)
 
 
 def test_c_marks_a_lookup_and_a_description(scene: Scene, tmp_path: Path) -> None:

@@ -173,3 +173,15 @@ sheaf.testing.InMemoryClient({"ad": numpy.ones((1, 1), "float32")}).lookup({"ad"
 assert "torch" not in sys.modules
 """
     run(sys.executable, "-c", program)
+
+
+def test_fx_is_noticed_without_the_flag_that_later_pytorches_lack(monkeypatch: pytest.MonkeyPatch) -> None:
+    client = InMemoryClient({"t": torch.eye(2)})
+
+    def rank(scale: torch.Tensor) -> torch.Tensor:
+        with monkeypatch.context() as patch:
+            patch.delattr("torch.fx._symbolic_trace._is_fx_tracing_flag", raising=False)
+            return scale * client.lookup({"t": [0]}).tensor("t")
+
+    with pytest.raises(sheaf.InvalidArgumentError, match=CAUSE):
+        torch.fx.symbolic_trace(rank)
