@@ -101,6 +101,16 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         tensor = torch.from_numpy(self._bits(table))
         return tensor.view(torch.bfloat16) if self.dtype(table) == "bfloat16" else tensor
 
+    def tensors(self) -> "list[torch.Tensor]":
+        """Every table's, in request order. It is quicker than taking each."""
+        refuse_tracing()
+        with NO_FORK:
+            import torch
+
+        if self._by_name:
+            return [torch.from_numpy(rows) for rows in self._by_name.values()]
+        return [self.tensor(position) for position in range(len(self))]
+
     def dequantized(self, table: str | int) -> NDArray[np.float32]:
         """A new float32 array of `[ids, dim]`, with the values of rows of any element type."""
         refuse_tracing()

@@ -406,3 +406,12 @@ def test_the_path_decides_whether_lookups_need_the_routers(cluster: Cluster, tab
             routed.lookup({table: [0]}, deadline_ms=200)
     with pytest.raises(sheaf.InvalidArgumentError, match="path must be"):
         sheaf.Client(cluster, path="shards")  # type: ignore[arg-type]
+
+
+@pytest.mark.parametrize("names", [["u8", "i8"], ["u8", "bf16", "u8"]])
+def test_tensors_gives_each_features_memory_in_order(
+    client: sheaf.Client, tables: Tables, names: list[str]
+) -> None:
+    result = client.lookup(sheaf.Jagged(names, range(len(names)), [1] * len(names)), deadline_ms=DEADLINE_MS)
+    each = map(result.tensor, range(len(names)))
+    assert [(t.data_ptr(), t.dtype) for t in result.tensors()] == [(t.data_ptr(), t.dtype) for t in each]

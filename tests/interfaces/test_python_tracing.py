@@ -118,13 +118,14 @@ def test_a_compiled_ranker_follows_its_ids_and_new_versions(fake: InMemoryClient
     "take",
     [
         lambda result: result.tensor("ad"),
+        lambda result: result.tensors()[0],
         lambda result: result["ad"],
         lambda result: result[0],
         lambda result: next(iter(result.values())),
         lambda result: dict(result.items())["ad"],
         lambda result: result.found("ad")[:, None],
     ],
-    ids=["tensor", "name", "position", "values", "items", "found"],
+    ids=["tensor", "tensors", "name", "position", "values", "items", "found"],
 )
 def test_rows_that_another_thread_fetched_are_refused_too(
     fake: sheaf.Reader, tracer: str, take: Callable[[sheaf.LookupResult], Any]

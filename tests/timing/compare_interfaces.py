@@ -5,6 +5,7 @@ of the rounds. A Python lookup includes taking the array of every table from its
 operator also widens the rows to float32.
 """
 
+import argparse
 import asyncio
 import collections
 import contextlib
@@ -32,8 +33,8 @@ from tests.interfaces.support import BUILD, DEADLINE_MS, SHEAF, Cluster, run, ru
 TABLES, ROWS, DIM, SHARDS = 40, 50_000, 32, 8
 ROUNDS = 21
 DISTINCT_REQUESTS = 50
-# Tables, IDs a table, and lookups a round.
-SIZES = [(4, 10, 500), (40, 100, 300), (40, 2500, 20)]
+# By IDs: tables, IDs a table, and lookups a round.
+SIZES = {40: (4, 10, 300), 4000: (40, 100, 100), 100_000: (40, 2500, 20)}
 
 Times = tuple[float, float]  # the median lookup and the caller's CPU time for each, in microseconds
 
@@ -80,6 +81,9 @@ def python_interfaces(
         result = client.lookup(tensors[i], deadline_ms=DEADLINE_MS)
         return [result.tensor(name) for name in names]
 
+    def by_all_tensors(i: int) -> Any:
+        return client.lookup(tensors[i], deadline_ms=DEADLINE_MS).tensors()
+
     async def by_asyncio(i: int) -> Any:
         return list((await client.lookup_async(dicts[i], deadline_ms=DEADLINE_MS)).values())
 
@@ -94,7 +98,8 @@ def python_interfaces(
         "Python, jagged": by_jagged,
         "Python, by name": by_name,
         "Python, asyncio": by_asyncio,
-        "Python, PyTorch": by_tensors,
+        "Python, tensor": by_tensors,
+        "Python, tensors": by_all_tensors,
         "PyTorch operator": by_operator,
         "gRPC, grpcio": by_grpc,
     }
@@ -168,13 +173,16 @@ def compare(
     for name, times in rounds.items():
         ratios = np.array(times) / np.array(rounds["C++"])
         cells = (
-            f"{middle:8.0f} us {np.median(each):6.2f} x ({each.min():.2f} to {each.max():.2f})"
+            f"{middle:8.0f} us {np.median(each):6.2f}x ({each.min():.2f}-{each.max():.2f})"
             for middle, each in zip(np.median(times, axis=0), ratios.T, strict=True)
         )
         print(f"  {name:16}", *cells, flush=True)
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--ids", type=int, nargs="+", choices=SIZES, default=SIZES, help="in a lookup")
+    sizes = [SIZES[ids] for ids in parser.parse_args().ids]
     with (
         tempfile.TemporaryDirectory() as folder,
         running_cluster(Path(folder, "cluster"), "--shards", SHARDS, "--routers", 1) as cluster,
@@ -183,7 +191,7 @@ def main() -> None:
         sheaf.publish(cluster, {f"t{i}": vectors for i in range(TABLES)})
         caller = Caller(cluster, load_messages(Path(folder)), cluster.certificate("reader"))
         commands = build_programs(Path(folder))
-        for size in SIZES:
+        for size in sizes:
             compare(cluster, caller, commands, *size)
 
 
