@@ -1,2 +1,2 @@
-sheaf_library(cli DEPS sheaf_model)
+sheaf_library(cli DEPS sheaf_batch)
 add_subdirectory(commands)
