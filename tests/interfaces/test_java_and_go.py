@@ -42,11 +42,12 @@ def environment(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> d
         )
     pids = " ".join(str(node["pid"]) for role in ("shard", "router") for node in cluster.processes(role))
     stopped = "until grep -q 'State:.T' /proc/$pid/status; do sleep 0.01; done"
+    leased = 'until sheaf lookup --cluster "$CLUSTER" --json plain=1 | jq .in_doubt | grep false; do :; done'
     return UNINSTALLED | {
         "CLUSTER": str(cluster.folder),
         "PUBLISH_FOUR_VERSIONS": 2 * publish,
         "PAUSE": f"kill -STOP {pids}; for pid in {pids}; do {stopped}; done",
-        "RESUME": f"kill -CONT {pids}",
+        "RESUME": f"kill -CONT {pids}; {leased}",
     }
 
 
