@@ -25,6 +25,7 @@ class HedgeBudget {
     tokens_ -= 1;
     return true;
   }
+  double share_used() const { return 1 - (tokens_ / depth_); }
   void Refund() { tokens_ = std::min(depth_, tokens_ + 1); }
 
  private:

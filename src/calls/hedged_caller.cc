@@ -13,6 +13,7 @@ namespace {
 constexpr int kLateDeviations = 4;
 constexpr Duration kLeastLateMargin = 1ms;
 constexpr Duration kShortestDelay = 2ms;
+constexpr Duration kLongestDelay = HedgedCaller::kSilence / 2;
 constexpr Duration kSilenceBeforeReconnecting = 1s;
 // When every candidate is down or has refused, the call goes round again, for long enough that a
 // connection can be made although its first packet was lost.
@@ -42,8 +43,7 @@ void HedgedCaller::Start(Call& call, Time now) {
   call.is_rare_ = now - std::exchange(last_start_, now) >= kSilence;
   call.give_up_at_ = now + std::min(kPatience, (call.deadline - now) / 2);
   counters_.calls.Add();
-  const size_t siblings = call.siblings != nullptr ? ++call.siblings->calls - call.siblings->answered : 1;
-  budget_.Earn(std::max(siblings, std::min(active_.size(), kLargestBurst)));
+  if (call.siblings != nullptr) ++call.siblings->calls;
   Advance(call, now);
 }
 
@@ -64,6 +64,7 @@ void HedgedCaller::Release(Call& call, bool watch) {
   active_[call.position_] = active_.back();
   active_.back()->position_ = call.position_;
   active_.pop_back();
+  if (std::exchange(call.has_earned_, false)) --calls_out_[call.kind_];
   call.position_ = Call::kIdle;
 }
 
@@ -228,8 +229,10 @@ void HedgedCaller::Probe(PeerId id, Time now) {
 int HedgedCaller::Choose(const Call& call, Time now) {
   int best = -1;
   Standing best_standing = Standing::kOutOfReach;
+  Time best_left_until = now;
   bool any_in_reach = false;
-  for (uint32_t i = 0; i < call.candidates.size() && best_standing != Standing::kTrusted; ++i) {
+  for (uint32_t i = 0;
+       i < call.candidates.size() && (best_standing != Standing::kTrusted || best_left_until > now); ++i) {
     if (i + call.last_resorts == call.candidates.size() && any_in_reach) break;
     if (call.has_only_part && (call.ever_refused_by_ & Bit(i)) != 0) continue;
     Standing standing = StandingOf(call.candidates[i], now);
@@ -239,9 +242,12 @@ int HedgedCaller::Choose(const Call& call, Time now) {
     // However healthy it is, it would most likely refuse again.
     if ((call.ever_refused_by_ & Bit(i)) != 0 && standing != Standing::kOutOfReach)
       standing = Standing::kRefused;
-    if (standing >= best_standing || ((call.waiting_on_ | call.refused_by_) & Bit(i)) != 0) continue;
+    if (((call.waiting_on_ | call.refused_by_) & Bit(i)) != 0) continue;
+    const Time left_until = std::max(now, peers_[call.candidates[i]].queue.left_until());
+    if (std::pair(standing, left_until) >= std::pair(best_standing, best_left_until)) continue;
     best = static_cast<int>(i);
     best_standing = standing;
+    best_left_until = left_until;
   }
   return best;
 }
@@ -260,10 +266,11 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const Duration late_after = LateAfter(peer, attempt.bytes);
   const Duration excused = LatencyOf(peer).ExcessOf(attempt.bytes);
   if (frame.header.code == Code::kOverloaded) peer.health.OnShed(latency);
+  if (defences_ && !attempt.probe && peer.kind == PeerKind::kNode) NoteQueue(peer, attempt, frame, now);
   if (attempt.call == nullptr) {
     --peer.abandoned;
     if (!attempt.probe) remarks_[id] = Remark::Of(frame.status(), frame.payload, latency, now);
-    if (attempt.probe && latency <= late_after) peer.health.OnPromptProbe();
+    if (attempt.probe && latency <= late_after) peer.health.Forgive();
     // A node gives this refusal only for a call that waited in its queue. A router may have waited for a
     // shard instead, and so has one that sends a part.
     const Code code = frame.header.code;
@@ -286,12 +293,25 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
     if (call.has_only_part) return SeekWhole(call, attempt.candidate, now);
     return OnRefusal(call, attempt.candidate, status, now);
   }
-  if ((call.paid_for_ & Bit(attempt.candidate)) != 0 && call.waiting_on_ != 0) budget_.Refund();
+  if ((call.paid_for_ & Bit(attempt.candidate)) != 0 && call.waiting_on_ != 0) budgets_[call.kind_].Refund();
   if (latency <= late_after) peer.health.OnPromptCall();
   LatencyOf(peer).Add(attempt.bytes, std::min(latency, 2 * late_after));
   peer.health.OnServed(latency, now);
   if (call.has_only_part && now >= believes_parts_until_) return SeekWhole(call, attempt.candidate, now);
   End(call, status, now, excused);
+}
+
+void HedgedCaller::NoteQueue(Peer& peer, const Attempt& attempt, const Frame& reply, Time now) {
+  const Duration latency = now - attempt.sent;
+  if (reply.header.code == Code::kDeadlineExceeded)
+    return peer.queue.OnReply(attempt.sent, latency, /*crowded=*/false, now);
+  if (reply.header.code != Code::kOk || reply.payload.size() < sizeof(ShardReplyHeader)) return;
+  const auto header = Load<ShardReplyHeader>(reply.payload.data());
+  const Duration wait = header.waited_us * 1us;
+  peer.queue.OnReply(attempt.sent, wait, header.crowded != 0, now);
+  // One that has little to do, and yet was outrun, may be starved of its processor.
+  const bool is_only_busy = header.crowded != 0 || attempt.call != nullptr;
+  if (is_only_busy && latency - wait <= attempt.late_after) peer.health.Forgive();
 }
 
 void HedgedCaller::SeekWhole(Call& call, uint32_t passed, Time now) {
@@ -332,7 +352,7 @@ void HedgedCaller::OnRefusal(Call& call, uint32_t candidate, const Status& why, 
   const bool busy = why.code() == Code::kOverloaded || why.code() == Code::kDeadlineExceeded;
   if (!busy || peers_[id].health.says_broken()) return Advance(call, now);
   const int next = defences_ ? Choose(call, now) : -1;
-  if (next < 0 || !budget_.Spend()) return End(call, why, now);
+  if (next < 0 || !budgets_[call.kind_].Spend()) return End(call, why, now);
   counters_.hedges.Add();
   SendTo(call, next, now);
 }
@@ -375,32 +395,47 @@ Status HedgedCaller::WhyUnanswered(const Call& call) {
   return call.last_refusal_.ok() ? Status(Code::kUnavailable, "none can be reached") : call.last_refusal_;
 }
 
+void HedgedCaller::EarnHedges(Call& call, PeerKind kind) {
+  call.kind_ = static_cast<size_t>(kind);
+  const size_t siblings = call.siblings != nullptr ? call.siblings->calls - call.siblings->answered : 1;
+  budgets_[call.kind_].Earn(std::max(siblings, std::min(++calls_out_[call.kind_], kLargestBurst)));
+}
+
 void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
   const PeerId id = call.candidates[candidate];
   Peer& peer = peers_[id];
+  if (!std::exchange(call.has_earned_, true)) EarnHedges(call, peer.kind);
   const Call* ahead =
       !peer.attempts.empty() && peer.attempts.back().sent == now ? peer.attempts.back().call : nullptr;
   const bool follows = ahead != nullptr && call.siblings != nullptr && ahead->siblings == call.siblings;
   const size_t bytes = call.reply_bytes + (follows ? peer.attempts.back().bytes : 0);
-  const Duration late_after = LateAfter(peer, bytes);
   peer.attempts.push_back({.id = ++attempts_made_,
                            .call = &call,
                            .candidate = static_cast<uint32_t>(candidate),
                            .probe = false,
                            .sent = now,
                            .bytes = bytes,
-                           .late_after = late_after});
+                           .late_after = LateAfter(peer, bytes)});
   call.waiting_on_ |= Bit(candidate);
   call.asked_ |= Bit(candidate);
   transport_.Send(id, attempts_made_, call.payload);
+  defences_ ? ScheduleHedge(call, peer, now) : Schedule(call, kNever);
+}
 
-  // Hedge while there is still time for the hedge to be answered, but not so early that an ordinary call is.
-  const Time horizon = call.wanted_by > now ? call.wanted_by : call.deadline;
-  const Duration latest =
-      std::max({kShortestDelay, (horizon - now) * 2 / 5, LatencyOf(peer).MeanOf(bytes) * 3 / 2});
-  const Duration delay = std::min({late_after, latest, kSilence / 2});
-  call.lonely_until_ = now + std::min(2 * delay, kSilence / 2);
-  Schedule(call, defences_ ? now + delay : kNever);
+// Of the peer's last attempt.
+void HedgedCaller::ScheduleHedge(Call& call, const Peer& peer, Time now) {
+  const Attempt& attempt = peer.attempts.back();
+  const Duration left = (call.wanted_by > now ? call.wanted_by : call.deadline) - now;
+  const Duration ordinary = LatencyOf(peer).MeanOf(attempt.bytes) * 3 / 2;
+  // While there is still time for the hedge to be answered, but not so early that an ordinary call is hedged.
+  const Duration soonest =
+      std::min({attempt.late_after, std::max({kShortestDelay, left * 2 / 5, ordinary}), kLongestDelay});
+  const Duration latest = std::clamp(std::min(left * 3 / 5, left - ordinary), soonest, kLongestDelay);
+  // The last of the budget is kept for calls that are stuck.
+  const auto thrift = std::chrono::duration_cast<Duration>(std::min(latest - soonest, 2 * soonest) *
+                                                           budgets_[call.kind_].share_used());
+  call.lonely_until_ = now + std::min(2 * soonest, kLongestDelay);
+  Schedule(call, now + std::min(soonest + peer.queue.WaitAt(now) + thrift, latest));
 }
 
 // For a call that may go to one more candidate for free.
@@ -430,10 +465,15 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     }
   }
   if (const int next = Choose(call, now); next >= 0) {
+    const Peer& other = peers_[call.candidates[next]];
+    if (!all_broken && other.queue.IsLong(now)) {
+      const Duration no_better =
+          std::min(LateAfter(other, call.reply_bytes) + other.queue.WaitAt(now), kLongestDelay);
+      if (now < call.started_ + no_better) return Schedule(call, call.started_ + no_better);
+    }
     // A hedge that would come too late only takes time from calls that could still succeed.
-    const bool useful =
-        now + (LatencyOf(peers_[call.candidates[next]]).MeanOf(call.reply_bytes) * 3 / 4) < call.deadline;
-    if (useful && (all_broken || budget_.Spend())) {
+    const bool useful = now + (LatencyOf(other).MeanOf(call.reply_bytes) * 3 / 4) < call.deadline;
+    if (useful && (all_broken || budgets_[call.kind_].Spend())) {
       if (!all_broken && call.is_rare_) call.paid_for_ |= Bit(next);
       counters_.hedges.Add();
       return SendTo(call, next, now);

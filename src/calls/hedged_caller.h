@@ -13,6 +13,7 @@
 #include "calls/hedge_budget.h"
 #include "calls/latency_estimate.h"
 #include "calls/peer_health.h"
+#include "calls/peer_queue.h"
 #include "calls/peers.h"
 #include "calls/remark.h"
 #include "calls/throttle.h"
@@ -20,10 +21,12 @@
 
 namespace sheaf {
 
-// 1. A call goes to its first candidate that is connected and trusted, or else to the least bad.
+// 1. A call goes to its first candidate that is connected and trusted, or else to the least bad. One that was
+//    left for its queue (see PeerQueue) comes after the other trusted ones.
 // 2. A straggler, a call that is late for its size while its siblings have been answered, also goes to the
-//    next, within a budget. So does a call that was refused for overload. The late peer is no longer
-//    trusted. A quiet caller earns few hedges, so it gets back those that win.
+//    next, within a budget for each kind of peer. So does a call that was refused for overload. Queues at
+//    either peer put the hedge off, since it would lengthen them. The late peer is no longer trusted, unless
+//    it proves to be only busy. A quiet caller earns few hedges, so it gets back those that win.
 // 3. Leaving a broken peer is free: one that hangs up, refuses, says that it is broken, or leaves a call
 //    unanswered for kSilence with no sign that it is only busy.
 // 4. While replies keep coming too late, only a share of lookups should be made (see Throttle).
@@ -98,7 +101,9 @@ class HedgedCaller {
     uint64_t refused_by_ = 0;  // in this round
     uint64_t ever_refused_by_ = 0;
     uint64_t asked_ = 0;
-    uint64_t paid_for_ = 0;       // hedges that are refunded if they win
+    uint64_t paid_for_ = 0;  // hedges that are refunded if they win
+    size_t kind_ = 0;        // the PeerKind of the first that was asked
+    bool has_earned_ = false;
     bool is_rare_ = false;        // no other call had started lately
     bool awaits_redial_ = false;  // its connection was replaced under it
     Time started_;
@@ -187,6 +192,7 @@ class HedgedCaller {
     bool in_first_dial = false;
     PeerKind kind = PeerKind::kNode;
     PeerHealth health;
+    PeerQueue queue;
     Time new_until;                 // from a first dial, unless it fails or the peer replies
     Time lost_at;                   // if it is not connected: when it last was, and not silent
     size_t abandoned = 0;           // attempts with no call
@@ -211,6 +217,9 @@ class HedgedCaller {
   bool AnyMayDoBetter(const Call& call, Time now);
   bool EndIfPartMustDo(Call& call, Time now);
   void SeekWhole(Call& call, uint32_t passed, Time now);
+  void NoteQueue(Peer& peer, const Attempt& attempt, const Frame& reply, Time now);
+  void EarnHedges(Call& call, PeerKind kind);
+  void ScheduleHedge(Call& call, const Peer& peer, Time now);
   void SendTo(Call& call, int candidate, Time now);
   void Advance(Call& call, Time now);
   void Hedge(Call& call, Time now);
@@ -233,7 +242,8 @@ class HedgedCaller {
   Time believes_parts_until_;
   uint64_t attempts_made_ = 0;
   std::array<LatencyEstimate, 2> latencies_;  // by PeerKind
-  HedgeBudget budget_;
+  std::array<HedgeBudget, 2> budgets_;        // likewise
+  std::array<size_t, 2> calls_out_{};         // likewise
   Throttle throttle_;
   std::vector<Remark> remarks_;  // by PeerId
 };

@@ -476,6 +476,76 @@ TEST_F(HedgedCallerTest, ACallIsLateOnlyForItsSize) {
   EXPECT_THAT(Destinations(), ElementsAre(0, 1));
 }
 
+// Nodes that say how long each call waited.
+class QueuedCallerTest : public HedgedCallerTest {
+ protected:
+  // A call every 10 ms. Returns where they went, hedges included.
+  std::vector<PeerId> Run(int calls, const std::array<Duration, 3>& waits, bool crowded = true) {
+    std::vector<PeerId> destinations;
+    for (int step = 0; step < calls * 100; ++step, Wait(100us)) {
+      if (step % 100 == 0) Start();
+      for (const Sent sent : std::exchange(sent_, {})) {
+        const Duration wait = waits.at(sent.peer);
+        if (now_ < sent.at + wait) {
+          sent_.push_back(sent);
+          continue;
+        }
+        const ShardReplyHeader header{.waited_us = static_cast<uint32_t>(wait / 1us),
+                                      .crowded = crowded ? 1U : 0U};
+        reply_ = Bytes::Copy(std::as_bytes(std::span(&header, 1)));
+        Reply(sent);
+        if (!sent.probe) destinations.push_back(sent.peer);
+      }
+    }
+    return destinations;
+  }
+};
+
+TEST_F(QueuedCallerTest, QueuesAtEveryReplicaSoonEndTheHedging) {
+  Run(300, {500us, 500us, 500us});
+  Run(20, {8ms, 8ms, 8ms});
+  EXPECT_LE(counters_.hedges.value(), 5);
+}
+
+TEST_F(QueuedCallerTest, CallersLeaveACrowdedReplicasQueueAFewAtATime) {
+  int left_at_once = 0;
+  for (int caller = 0; caller < 50; ++caller) {
+    ASSERT_EQ(Run(500, {500us, 500us, 500us}).back(), 0);
+    left_at_once += Run(5, {3ms, 500us, 500us}).back() != 0 ? 1 : 0;
+    Run(300, {3ms, 500us, 500us});
+    EXPECT_EQ(Run(20, {3ms, 500us, 500us}), std::vector<PeerId>(20, 1));
+  }
+  EXPECT_LE(left_at_once, 15);
+}
+
+// Its processor is shared, and calls to the other replicas would cost theirs more.
+TEST_F(QueuedCallerTest, AShortQueueAtAReplicaWithLittleToDoScattersNothing) {
+  Run(300, {500us, 500us, 500us}, /*crowded=*/false);
+  Run(1, {3ms, 3ms, 3ms}, /*crowded=*/false);
+  EXPECT_EQ(Run(100, {3ms, 3ms, 3ms}, /*crowded=*/false), std::vector<PeerId>(100, 0));
+}
+
+TEST_F(QueuedCallerTest, AReplicaThatIsStarvedOfItsProcessorCostsNoCall) {
+  Run(300, {500us, 500us, 500us}, /*crowded=*/false);
+  Run(1000, {30ms, 500us, 500us}, /*crowded=*/false);
+  EXPECT_EQ(std::ranges::count(calls_, Code::kOk, &TestCall::outcome), 1300);
+}
+
+TEST_F(HedgedCallerTest, CallsToNodesEarnNoHedgesToRouters) {
+  const std::vector<PeerId> routers = {3, 4, 5};
+  for (const PeerId router : routers) caller_.OnConnected(router, PeerKind::kRouter, now_);
+  for (int lookup = 0; lookup < 100; ++lookup) {
+    peers_ = {0, 1, 2};
+    for (int call = 0; call < 30; ++call) Served(100us);
+    peers_ = routers;
+    sent_.clear();
+    Start();
+    Wait(11ms);
+    for (size_t next = 0; next < sent_.size();) Reply(sent_[next++]);
+  }
+  EXPECT_LE(counters_.hedges.value(), 6 + 3);
+}
+
 // A lookup every 10 ms, with 12 ms to spare.
 class ThrottledCallerTest : public HedgedCallerTest {
  protected:

@@ -32,7 +32,8 @@ class PeerHealth {
     suspect_ = false;
     if (said_ == Health::kServing) doublings_ = 0;
   }
-  void OnPromptProbe() { suspect_ = false; }
+  // It has answered a probe promptly, or was only busy.
+  void Forgive() { suspect_ = false; }
   // A call has come through its queue, in time or not.
   void OnServed(Duration latency, Time now) { busy_until_ = now + (2 * latency); }
 

@@ -5,12 +5,13 @@
 
 namespace sheaf {
 
-// A thread is crowded if it works for over half of the time. Waiting for a processor that it shares does not
-// count: callers that then spread out would cost that processor more.
+// A thread is crowded if it works for over a third of the time: it then answers many calls each time that it
+// wakes, and must keep room for bursts. Waiting for a processor that it shares does not count: callers that
+// then spread out would cost that processor more.
 class LoadMeter {
  public:
-  static constexpr Duration kWindow = 100ms;
-  static constexpr int kWindowPerWork = 2;
+  static constexpr Duration kWindow = 25ms;
+  static constexpr int kWindowPerWork = 3;
 
   // For each call. `time_worked()` gives all the processor time that the thread has had, and is seldom asked.
   template <class TimeWorked>

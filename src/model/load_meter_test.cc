@@ -5,7 +5,7 @@
 namespace sheaf {
 namespace {
 
-TEST(LoadMeterTest, AThreadIsCrowdedWhileItWorksForOverHalfOfTheTime) {
+TEST(LoadMeterTest, AThreadIsCrowdedWhileItWorksForOverAThirdOfTheTime) {
   LoadMeter meter;
   Time now = Time() + 1h;
   Duration worked{};
@@ -16,8 +16,8 @@ TEST(LoadMeterTest, AThreadIsCrowdedWhileItWorksForOverHalfOfTheTime) {
       crowded = meter.IsCrowded(now += 1ms, [&] { return worked; });
     return crowded;
   };
-  EXPECT_FALSE(after(250, 400us));
-  EXPECT_TRUE(after(250, 600us));
+  EXPECT_FALSE(after(250, 300us));
+  EXPECT_TRUE(after(250, 400us));
   EXPECT_FALSE(after(250, 100us));
 }
 
