@@ -11,6 +11,7 @@
 // Either header may grow: bytes beyond those known are skipped, and an unknown flag is refused.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -142,6 +143,12 @@ struct ShardCall {
 inline std::chrono::microseconds PatienceOf(ByteSpan call) {
   return std::chrono::microseconds(
       call.size() < sizeof(ShardCallHeader) ? 0 : Load<ShardCallHeader>(call.data()).patience_us);
+}
+
+// Likewise.
+inline size_t IdsIn(ByteSpan call) {
+  if (call.size() < sizeof(ShardCallHeader)) return 0;
+  return std::min<size_t>(Load<ShardCallHeader>(call.data()).id_count, call.size() / sizeof(uint64_t));
 }
 
 inline uint64_t RowChecksum(ByteSpan row, const Uid& version) { return Checksum(row, version.low); }

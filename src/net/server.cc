@@ -42,12 +42,6 @@ CallerList WithoutOthersErrors(CallerList list, const std::string& asker) {
   return list;
 }
 
-// Of a read call that has not been parsed.
-size_t IdsIn(const Bytes& call) {
-  if (call.size() < sizeof(ShardCallHeader)) return 0;
-  return std::min<size_t>(Load<ShardCallHeader>(call.data()).id_count, call.size() / sizeof(uint64_t));
-}
-
 }  // namespace
 
 struct Responder::Loan {

@@ -2,16 +2,14 @@
 
 #include <malloc.h>
 
-#include <ctime>
-
 #include "base/log.h"
 #include "base/thread.h"
-#include "model/load_meter.h"
 #include "model/read_messages.h"
 #include "net/callers.h"
 #include "protocol/leader_notice.h"
 #include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
+#include "shard/serve_call.h"
 
 namespace sheaf {
 namespace {
@@ -19,12 +17,6 @@ namespace {
 // 3% of a core that another thread wants whole. More holds up reads where many nodes share a core, and the
 // idle class starves (journal/loading-priority.md).
 constexpr int kLoadingNiceness = 15;
-
-Duration ThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
-}
 
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
 bool CarriesRows(uint16_t type) {
@@ -148,17 +140,8 @@ void ShardServer::AddRoutes() {
   serving.reserve(serving_loops_.size());
   for (const auto& loop : serving_loops_) serving.push_back(loop.get());
 
-  server_->Handle(
-      kShardCall, kReadRight | kNodeRight,
-      [&reads = agent_.read_path()](const Bytes& call, const Responder& responder) {
-        EventLoop::Current()->OfferPatience(PatienceOf(call));
-        thread_local LoadMeter meter;
-        const Duration waited = responder.waited();
-        const bool crowded = meter.IsCrowded(EventLoop::Current()->turn_began(), ThreadCpuTime);
-        Respond(responder,
-                reads.Answer(call, waited, crowded, responder.models(), responder.connection_id()));
-      },
-      serving);
+  server_->Handle(kShardCall, kReadRight | kNodeRight,
+                  std::bind_front(ServeCall, std::cref(agent_.read_path())), serving);
   // A reader's connection may begin with this.
   RouteToAgent(kGetView, kAnyRight, serving);
 

@@ -32,21 +32,30 @@ void Node::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond r
   Loop& loop = LoopOf(caller);
   Call call{payload, arrived, std::move(respond)};
   if (wake_work_ == 0ns) return Serve(loop, call);
-  if (std::exchange(loop.life, process.life) != process.life) loop.unread.clear();
+  if (std::exchange(loop.life, process.life) != process.life) {
+    loop.unread.clear();
+    loop.large = {};
+    loop.is_awake = false;
+  }
   loop.unread.push_back(std::move(call));
-  if (loop.unread.size() > 1) return;
+  if (std::exchange(loop.is_awake, true)) return;
   const Duration doze = std::max<Duration>(loop.dozes_until - loop.machine->now(), 0ns);
   loop.machine->RunAfter(process.life, doze, [this, &loop] { TakeTurn(loop); });
 }
 
 void Node::TakeTurn(Loop& loop) {
   const Time began = loop.machine->now();
-  loop.machine->Spend(wake_work_);
-  loop.worked += wake_work_;
+  const Duration work = loop.large.empty() ? wake_work_ : 1us;
+  loop.machine->Spend(work);
+  loop.worked += work;
   for (const Call& call : std::exchange(loop.unread, {})) {
     loop.dozes_until = loop.moderator.OnCall(began, PatienceOf(call.payload)).value_or(began);
-    Serve(loop, call);
+    const size_t rows = RealRowsOf(*ShardCall::Parse(call.payload));
+    loop.large.IsLarge(rows) ? void(loop.large.PutOff(call, rows)) : Serve(loop, call);
   }
+  loop.is_awake = !loop.large.empty() && loop.large.ServeRound([&](const Call& call) { Serve(loop, call); });
+  if (loop.is_awake)
+    loop.machine->RunAfter(process.life, loop.machine->now() - began, [this, &loop] { TakeTurn(loop); });
 }
 
 Duration Node::worked() const {

@@ -5,6 +5,7 @@
 #include "model/version_news.h"
 #include "net/wake_moderator.h"
 #include "read_sim/world.h"
+#include "shard/large_calls.h"
 
 namespace sheaf::read_sim {
 
@@ -41,6 +42,8 @@ class Node final : public Server {
     WakeModerator moderator;
     Time dozes_until;
     LoadMeter meter;
+    LargeCalls<Call> large;
+    bool is_awake = false;
     Duration worked{};
   };
 

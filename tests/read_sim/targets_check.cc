@@ -103,6 +103,48 @@ TEST(SlowRoutersTest, UnderOverloadTheDefaultKeepsUpWithTheBetterPath) {
   }
 }
 
+Scenario FewLargeNodes(double rate, Trouble trouble) {
+  return {.rate = rate,
+          .length = 3s,
+          .plan = {.shards = 4},
+          .routers = 2,
+          .shard_machines = 12,
+          .wake_work = 20us,
+          .trouble = trouble};
+}
+
+// The dead replica's two siblings are then 95% busy.
+TEST(FewLargeNodesTest, ADeathAtPeakIsNotFelt) {
+  Scenario scenario = FewLargeNodes(50'000, Trouble::kDeath);
+  for (; scenario.seed <= 3; ++scenario.seed) {
+    const Outcome outcome = Simulate(scenario);
+    EXPECT_EQ(outcome.failure, "");
+    EXPECT_GE(outcome.worst_on_time_share, 0.99);
+    EXPECT_EQ(outcome.refused, 0);
+  }
+}
+
+TEST(FewLargeNodesTest, SmallLookupsDoNotWaitBehindLargeOnes) {
+  Scenario scenario = FewLargeNodes(40'000, Trouble::kNone);
+  scenario.mixed_sizes = true;
+  scenario.large = 20;
+  EXPECT_LE(Simulate(scenario).p50_ms, 1.2);
+}
+
+TEST(HoldingBackTest, AtHalfTheCapacityStallsGustsAndLargeLookupsRefuseNothing) {
+  Scenario scenario = Cluster(LookupPath::kDirect);
+  scenario.gusts = scenario.mixed_sizes = true;
+  scenario.rate = FindCapacity(scenario) / 2;
+  scenario.rankers = static_cast<uint32_t>(scenario.rate / 100);
+  scenario.length = 20s;
+  scenario.hiccups = true;
+  scenario.trouble = Trouble::kStalls;
+  for (const Duration stall : {100ms, 300ms, 900ms}) {
+    scenario.stall = stall;
+    EXPECT_EQ(Simulate(scenario).refused, 0) << stall / 1ms;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Paths, TargetsTest,
                          testing::Values(LookupPath::kAuto, LookupPath::kRouters, LookupPath::kDirect));
 

@@ -1,0 +1,51 @@
+#include "shard/serve_call.h"
+
+#include <ctime>
+
+#include "model/load_meter.h"
+#include "model/shard_call.h"
+#include "shard/large_calls.h"
+
+namespace sheaf {
+namespace {
+
+struct Call {
+  const ReadPath* reads;
+  Bytes payload;
+  Responder responder;
+};
+
+thread_local LoadMeter meter;
+thread_local LargeCalls<Call> large_calls;
+
+Duration ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
+}
+
+void Serve(const Call& call) {
+  const Responder& responder = call.responder;
+  const bool crowded = meter.IsCrowded(EventLoop::Current()->turn_began(), ThreadCpuTime);
+  const Result<Bytes> reply = call.reads->Answer(call.payload, responder.waited(), crowded,
+                                                 responder.models(), responder.connection_id());
+  reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+}
+
+void ServeLargeCallsAfterThisTurn() {
+  EventLoop::Current()->Defer([] {
+    if (large_calls.ServeRound(Serve)) EventLoop::Current()->Post(ServeLargeCallsAfterThisTurn);
+  });
+}
+
+}  // namespace
+
+void ServeCall(const ReadPath& reads, Bytes call, Responder responder) {
+  EventLoop::Current()->OfferPatience(PatienceOf(call));
+  const size_t ids = IdsIn(call);
+  Call read{&reads, std::move(call), std::move(responder)};
+  if (!large_calls.IsLarge(ids)) return Serve(read);
+  if (large_calls.PutOff(std::move(read), ids)) ServeLargeCallsAfterThisTurn();
+}
+
+}  // namespace sheaf
