@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/cpu.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "calls/call_explainer.h"
@@ -42,6 +43,25 @@ void Links::Keep(const std::vector<Peer>& peers, Wanted wanted) {
   DialAsNeeded();
 }
 
+void Links::WakeOnlyFor(std::optional<PeerId> last) {
+  for (const PeerId peer : owing_) {
+    Link& link = links_[peer];
+    const bool muted = last && peer != last && link.peer.kind == PeerKind::kNode;
+    if (std::exchange(link.muted, muted) != muted) link.connection->Mute(muted);
+  }
+}
+
+void Links::ReadMuted() {
+  // A reply can change any link.
+  to_read_.assign(owing_.begin(), owing_.end());
+  for (const PeerId peer : to_read_) {
+    if (links_[peer].muted) PrefetchBytes(links_[peer].connection.get(), sizeof(Connection));
+  }
+  for (const PeerId peer : to_read_) {
+    if (links_[peer].muted) std::shared_ptr(links_[peer].connection)->Poll();
+  }
+}
+
 bool Links::any_connected() const { return std::ranges::any_of(links_, &Link::ready); }
 
 bool Links::settled() const {
@@ -67,6 +87,7 @@ void Links::Dial(PeerId peer) {
   if (link.failure.ok()) caller_.OnFirstDial(peer, Now());
   Connection::Handlers handlers;
   handlers.on_frame = [this, peer](Connection&, Frame frame) {
+    if (uint32_t& owed = links_[peer].replies_owed; owed > 0 && --owed == 0) std::erase(owing_, peer);
     pacer_.NoteWork(loop_.turn_began());
     const bool is_broken = frame.health != Health::kServing && frame.health != Health::kOverloaded;
     caller_.OnReply(peer, std::move(frame), Now());
@@ -112,6 +133,7 @@ void Links::OnFailure(PeerId peer, const Status& why) {
 }
 
 void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
+  if (links_[peer].replies_owed++ == 0) owing_.push_back(peer);
   links_[peer].connection->Send(kShardCall, attempt, payload);
 }
 
@@ -177,7 +199,8 @@ void Links::HurryOthers() {
 void Links::Hang(Link& link) {
   loop_.Cancel(link.timer);
   if (link.connection) std::exchange(link.connection, nullptr)->Close();
-  link.ready = link.slow = false;
+  link.ready = link.slow = link.muted = false;
+  if (std::exchange(link.replies_owed, 0) > 0) std::erase(owing_, &link - links_.data());
 }
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/random.h"
@@ -45,8 +46,11 @@ class Links final : private HedgedCaller::Transport {
 
   HedgedCaller& caller() { return caller_; }
 
-  // The loop need not wake for the other peers until this one has replied.
-  void AwaitAlone(PeerId peer) const { links_[peer].connection->AwaitAlone(); }
+  // Of the nodes that owe a reply, only `last` is worth waking the loop for, or all are if there is none. The
+  // others are muted, and stay so between lookups, so that the usual lookup changes nothing.
+  void WakeOnlyFor(std::optional<PeerId> last);
+  // Takes the replies of the muted. Call it whenever the loop has woken for the caller.
+  void ReadMuted();
 
   bool any_connected() const;
   // Whether every link has had its first try.
@@ -62,6 +66,8 @@ class Links final : private HedgedCaller::Transport {
     bool ready = false;
     bool slow = false;     // it has been dialling for so long that another should be tried too
     bool waiting = false;  // to dial again
+    bool muted = false;
+    uint32_t replies_owed = 0;
     Backoff backoff;
     EventLoop::Timer timer;
     Status failure;  // the last since it was open; the first is in the log
@@ -86,7 +92,9 @@ class Links final : private HedgedCaller::Transport {
   const Security security_;
   HedgedCaller caller_;
   HandshakePacer pacer_{loop_};
-  std::vector<Link> links_;  // by PeerId
+  std::vector<Link> links_;      // by PeerId
+  std::vector<PeerId> owing_;    // whose replies_owed is not 0
+  std::vector<PeerId> to_read_;  // kept for its memory
   Wanted wanted_;
   Status last_error_;
   Time hurried_at_;

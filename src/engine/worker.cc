@@ -51,11 +51,18 @@ void Worker::Review() {
   Advance(Now());
 }
 
+void Worker::OnCallerNews() {
+  has_heard_ = true;
+  AdvanceAtEndOfTurn();
+}
+
 void Worker::AdvanceAtEndOfTurn() {
   if (std::exchange(advance_is_deferred_, true)) return;
   loop_->Defer([this] {
-    advance_is_deferred_ = false;
-    if (parts_) Advance(Now());
+    if (!parts_) return;
+    if (has_heard_ && dozes_) parts_->links.ReadMuted();
+    advance_is_deferred_ = has_heard_ = false;
+    Advance(Now());
   });
 }
 
@@ -63,9 +70,12 @@ void Worker::Advance(Time now) {
   auto& [links, paths, runner] = *parts_;
   runner.Advance(now);
   if (std::optional<Links::Wanted> wanted = paths.TakeWanted()) links.Keep(*peers_, *std::move(wanted));
-  if (const std::optional<PeerId> peer = dozes_ ? runner.LastAwaited() : std::nullopt)
-    links.AwaitAlone(*peer);
+  Await();
+}
 
+void Worker::Await() {
+  auto& [links, paths, runner] = *parts_;
+  if (dozes_) links.WakeOnlyFor(runner.LastAwaited());
   const Time when = std::min(links.caller().next_tick(), runner.next_tick());
   if (std::exchange(tick_at_, when) == when) return;
   loop_->Cancel(timer_);
@@ -76,6 +86,7 @@ void Worker::Tick() {
   tick_at_ = kNever;
   // Replies that came after the loop last looked at its sockets have not been seen, so are not late.
   const Time now = loop_->turn_began();
+  if (dozes_) parts_->links.ReadMuted();
   parts_->links.caller().Tick(now);
   parts_->links.DialAsNeeded();
   Advance(now);

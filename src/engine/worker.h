@@ -53,10 +53,11 @@ class Worker final : private Links::Owner {
  private:
   struct Parts;
 
-  void OnCallerNews() override { AdvanceAtEndOfTurn(); }
+  void OnCallerNews() override;
 
   void AdvanceAtEndOfTurn();
   void Advance(Time now);
+  void Await();
   void Review();
   void Tick();
 
@@ -68,6 +69,7 @@ class Worker final : private Links::Owner {
   std::unique_ptr<Parts> parts_;  // null once stopped
   std::shared_ptr<const std::vector<Peer>> peers_;
   bool advance_is_deferred_ = false;
+  bool has_heard_ = false;  // from some peer, in this turn
   Time tick_at_ = kNever;
   EventLoop::Timer timer_;
 };

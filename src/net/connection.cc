@@ -184,7 +184,7 @@ void Connection::Serve(uint32_t events) {
     const std::lock_guard lock(mutex_);
     Flush();
   }
-  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return;
+  if ((events & (EPOLLIN | EPOLLRDHUP | EPOLLERR | EPOLLHUP)) == 0) return;
   // What was read before a pause comes first. While paused, only a broken socket has events to read.
   if (tls_ && tls_->has_input())
     return FailUnless(paused_ && (events & (EPOLLERR | EPOLLHUP)) != 0
@@ -419,8 +419,15 @@ void Connection::ResumeIfRelieved() {
   loop_->Post([self = shared_from_this()] { self->FailUnless(self->Deliver()); });
 }
 
+void Connection::Mute(bool muted) {
+  const std::lock_guard lock(mutex_);
+  muted_ = muted;
+  UpdateEvents();
+}
+
 void Connection::UpdateEvents() {
-  const uint32_t wanted = (paused_ ? 0U : EPOLLIN) | (!unsent_.empty() ? EPOLLOUT : 0U);
+  const uint32_t input = muted_ ? EPOLLRDHUP : EPOLLIN;
+  const uint32_t wanted = (paused_ ? 0U : input) | (!unsent_.empty() ? EPOLLOUT : 0U);
   if (watched_ && std::exchange(events_, wanted) != wanted) loop_->ChangeEvents(socket_.get(), wanted, *this);
 }
 

@@ -80,8 +80,9 @@ class Connection final : public EventLoop::Watcher,
   // The loop's thread only.
   void Close();
   bool open() const { return open_; }
-  // See EventLoop::WakeOnlyFor().
-  void AwaitAlone() const { loop_->WakeOnlyFor(socket_.get()); }
+  // What arrives while it is muted does not wake the loop, and waits for Poll(). A hang-up is still served.
+  void Mute(bool muted);
+  void Poll() { Serve(EPOLLIN); }
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
   bool LosesPackets() const { return socket_.valid() && IsBackingOff(socket_); }
@@ -187,6 +188,7 @@ class Connection final : public EventLoop::Watcher,
   bool closed_ = false;
   bool open_ = false;
   bool watched_ = false;
+  bool muted_ = false;
   bool watches_for_stall_ = false;
   bool has_flushed_ = false;   // since it last looked for a stall
   bool has_received_ = false;  // likewise; only the loop touches it

@@ -44,7 +44,7 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name) {
 
 EventLoop::EventLoop(const std::string& name)
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wake_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  // Edge-triggered, so it needs reading only before a doze.
+  // Edge-triggered, so it needs reading only before a rest.
   if (!epoll_.valid() || !wake_.valid() || !Control(EPOLL_CTL_ADD, wake_.get(), EPOLLIN | EPOLLET, &wake_)) {
     throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
   }
@@ -116,10 +116,7 @@ EventLoop::Timer EventLoop::At(Time when, Task task) {
   return timers_.emplace(Timer(when, ++timers_made_), std::move(task)).first->first;
 }
 
-void EventLoop::OfferPatience(Duration patience) {
-  const std::optional<Time> until = moderator_.OnCall(turn_began_, patience);
-  doze_ = until ? std::optional(Doze{.fd = -1, .until = *until}) : std::nullopt;
-}
+void EventLoop::OfferPatience(Duration patience) { rest_until_ = moderator_.OnCall(turn_began_, patience); }
 
 Status EventLoop::Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher) {
   Watcher* target = (watchers_[fd] = std::move(watcher)).get();
@@ -181,18 +178,19 @@ int EventLoop::Wait(std::span<epoll_event> events, Duration timeout) {
   return count;
 }
 
-void EventLoop::WaitForOne(int fd, Duration timeout) {
-  std::array<pollfd, 2> awaited{{{.fd = wake_.get(), .events = POLLIN}, {.fd = fd, .events = POLLIN}}};
+void EventLoop::Rest(Duration timeout) {
+  pollfd wake{.fd = wake_.get(), .events = POLLIN};
   const timespec fine{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-  ppoll(awaited.data(), awaited.size(), &fine, nullptr);
-  wake_is_set_ |= awaited[0].revents != 0;
+  ppoll(&wake, 1, &fine, nullptr);
+  wake_is_set_ |= wake.revents != 0;
 }
 
 void EventLoop::ServeSockets() {
   const Time idle_from = Now();
-  const std::optional<Doze> doze = std::exchange(doze_, std::nullopt);
-  Duration wait = doze ? std::clamp<Duration>(doze->until - idle_from, 0ns, 1h) : 1h;
-  if (eventfd_t count = 0; doze && std::exchange(wake_is_set_, false)) eventfd_read(wake_.get(), &count);
+  const std::optional<Time> rest_until = std::exchange(rest_until_, std::nullopt);
+  Duration wait = rest_until ? std::clamp<Duration>(*rest_until - idle_from, 0ns, 1h) : 1h;
+  if (eventfd_t count = 0; rest_until && std::exchange(wake_is_set_, false))
+    eventfd_read(wake_.get(), &count);
   if (!timers_.empty()) wait = std::clamp<Duration>(timers_.begin()->first.first - idle_from, 0ns, wait);
   {
     const std::lock_guard lock(mutex_);
@@ -203,7 +201,7 @@ void EventLoop::ServeSockets() {
   int count = 0;
   {
     const AllowForks asleep;
-    if (doze && wait > 0ns) WaitForOne(doze->fd, std::exchange(wait, 0ns));
+    if (rest_until && wait > 0ns) Rest(std::exchange(wait, 0ns));
     count = Wait(events, wait);
   }
   turn_began_ = Now();

@@ -69,25 +69,16 @@ class EventLoop {
   void Cancel(Timer timer) { timers_.erase(timer); }
   // Runs the task at the end of this turn. What it posts waits until the sockets have been served again.
   void Defer(Task task) { deferred_.push_back(std::move(task)); }
-  // Two ways to be woken less often. Each applies to the next sleep only, which posted work and timers still
-  // end.
-  //
-  // From a server's handler: the caller would gladly wait so long. See WakeModerator.
+  // From a server's handler: the caller would gladly wait so long. See WakeModerator. It applies to the next
+  // sleep only, which posted work and timers still end.
   void OfferPatience(Duration patience);
-  // Of the sockets, only this one is worth waking for. The others are served along with it.
-  void WakeOnlyFor(int fd) { doze_ = {.fd = fd, .until = kNever}; }
   // The loop keeps the watcher alive until Unwatch(), which must come before the descriptor is closed.
   Status Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
   void Unwatch(int fd);
 
  private:
-  struct Doze {
-    int fd;  // or -1
-    Time until;
-  };
-
   void Run();
-  void WaitForOne(int fd, Duration timeout);
+  void Rest(Duration timeout);
   int Wait(std::span<epoll_event> events, Duration timeout);
   void ServeSockets();
   void RunPosted();
@@ -107,7 +98,7 @@ class EventLoop {
   uint64_t timers_made_ = 0;
   std::vector<Task> deferred_;
   WakeModerator moderator_;
-  std::optional<Doze> doze_;
+  std::optional<Time> rest_until_;
   bool wake_is_set_ = false;
   Time turn_began_;
   bool running_ = true;
