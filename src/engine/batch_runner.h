@@ -1,6 +1,7 @@
 // Takes one thread's lookups from the queue to their answers. It owns no socket, thread or clock.
 #pragma once
 
+#include <algorithm>
 #include <list>
 #include <memory>
 #include <vector>
@@ -56,6 +57,11 @@ class BatchRunner {
   // Runs the callbacks. Call it after any of the above, after telling the caller anything, and at
   // next_tick().
   void Advance(Time now);
+  // After Start(): whether Advance() has something to do already.
+  bool HasNews() const {
+    return !answered_.empty() || released_bytes_ > 0 ||
+           std::ranges::any_of(batches_, &PendingBatch::has_news);
+  }
   Time next_tick() const;
   // A quiet thread, with a lookup or two in flight, need not wake until this peer has replied.
   std::optional<PeerId> LastAwaited() const;

@@ -56,6 +56,10 @@ Status Engine::StartThreads(const Security& security) {
         const Status pinned = PinThread(std::span(options_.cpus).subspan(thread % options_.cpus.size(), 1));
         if (!pinned.ok()) LogWarning(pinned);
       });
+    } else if (!is_router()) {
+      Status lendable;
+      loop->Call([&] { lendable = loop->MakeLendable(); });
+      SHEAF_TRY(lendable);
     }
     const Worker::Options options{
         .paths = {.path = options_.cluster.path,
@@ -283,8 +287,9 @@ void Engine::Decide(std::unique_lock<std::mutex> lock) {
   const size_t alarm_thread = own.value_or(queue_.least_loaded_thread());
   lock.unlock();  // a thread that is woken may take this one's processor
 
-  for (LookupQueue::Dispatch& dispatch : decisions.dispatches)
-    workers_[dispatch.thread]->Start(std::move(dispatch.lookups));
+  for (auto& [thread, lookups] : decisions.dispatches) {
+    if (!workers_[thread]->StartHere(lookups)) workers_[thread]->Start(std::move(lookups));
+  }
   EventLoop& loop = workers_[alarm_thread]->loop();
   if (!decisions.refused.empty()) {
     refused_.Add(decisions.refused.size());

@@ -80,6 +80,7 @@ class PathChooser {
 
   // If that has changed since it was last asked.
   std::optional<Links::Wanted> TakeWanted();
+  bool wants_other_peers() const { return wanted_changed_; }
 
  private:
   struct Known {

@@ -19,6 +19,11 @@ Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<Event
                const Options& options)
     : dozes_(options.owns_loop),
       loop_(std::move(loop)),
+      log_on_loop_([this](std::string_view level, std::string_view text) {
+        loop_->Post([level = std::string(level), text = std::string(text)] {
+          if (thread_log_hook != nullptr) (*thread_log_hook)(level, text);
+        });
+      }),
       parts_(std::make_unique<Parts>(*this, host, views, options)) {}
 
 Worker::~Worker() { Stop(); }
@@ -43,6 +48,23 @@ void Worker::Start(std::vector<PendingLookup> lookups) {
     AdvanceAtEndOfTurn();
   });
   if (!posted) cancel();
+}
+
+bool Worker::StartHere(std::vector<PendingLookup>& lookups) {
+  // An asynchronous caller should not be kept for long.
+  constexpr size_t kMostBytes = size_t{1} << 20;
+  if (lookups.size() != 1 || lookups.front().admitted_bytes > kMostBytes) return false;
+  return loop_->Borrow([&] {
+    if (!parts_) return Start(std::move(lookups));
+    const ThreadLogHook* const callers_hook = std::exchange(thread_log_hook, &log_on_loop_);
+    parts_->runner.Start(std::move(lookups), Now());
+    if (parts_->runner.HasNews() || parts_->paths.wants_other_peers()) {
+      loop_->Post([this] { AdvanceAtEndOfTurn(); });
+    } else {
+      Await();
+    }
+    thread_log_hook = callers_hook;
+  });
 }
 
 void Worker::Review() {

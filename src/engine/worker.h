@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/log_hook.h"
 #include "calls/links.h"
 #include "engine/batch_runner.h"
 #include "engine/merged_task.h"
@@ -39,6 +40,9 @@ class Worker final : private Links::Owner {
   // In the order that the engine made them.
   void SetRoutes(std::shared_ptr<const Routes> routes);
   void Start(std::vector<PendingLookup> lookups);
+  // A lone lookup's calls are sent by the calling thread, if the worker's is asleep. It then wakes only once,
+  // for the replies. No callback runs here. If this returns false, the lookup is still there.
+  bool StartHere(std::vector<PendingLookup>& lookups);
   // Some lookup has been cancelled.
   void ReviewAll() { review_.Request(*loop_); }
   // See PathChooser. The dials have begun when this returns.
@@ -64,6 +68,7 @@ class Worker final : private Links::Owner {
   const bool dozes_;
   MergedTask review_{[this] { Review(); }};
   std::unique_ptr<EventLoop> loop_;
+  const ThreadLogHook log_on_loop_;
 
   // The loop's thread only.
   std::unique_ptr<Parts> parts_;  // null once stopped

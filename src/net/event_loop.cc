@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/timerfd.h>
 
 #include <algorithm>
 #include <array>
@@ -22,6 +23,8 @@ namespace sheaf {
 namespace {
 
 thread_local EventLoop* current_loop = nullptr;
+
+timespec Timespec(Duration time) { return {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}; }
 
 // One of thousands of quiet connections is cold, and its lines would otherwise be missed one after another.
 void PrefetchWatcher(const epoll_event& event) {
@@ -96,6 +99,35 @@ void EventLoop::Call(const Task& task) {
   done->get_future().wait();
 }
 
+Status EventLoop::MakeLendable() {
+  Fd alarm(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  if (!alarm.valid() || !Control(EPOLL_CTL_ADD, alarm.get(), EPOLLIN | EPOLLET, nullptr))
+    return {Code::kNoSpace, ErrnoError("no descriptor for an event loop").message()};
+  alarm_ = std::move(alarm);
+  return {};
+}
+
+bool EventLoop::Borrow(const Task& task) noexcept {
+  if (current_loop != nullptr) return false;
+  const HoldForks hold;
+  const std::unique_lock turn(turn_mutex_, std::try_to_lock);
+  if (!turn || !alarm_.valid()) return false;
+  if (const std::lock_guard lock(mutex_); !sleeping_) return false;
+  current_loop = this;
+  task();
+  current_loop = nullptr;
+  if (!timers_.empty() && timers_.begin()->first.first < wakes_at_) SetAlarm(timers_.begin()->first.first);
+  return true;
+}
+
+void EventLoop::SetAlarm(Time when) {
+  wakes_at_ = when;
+  alarm_is_set_ = when != kNever;
+  const itimerspec setting{.it_value =
+                               Timespec(alarm_is_set_ ? std::max(when.time_since_epoch(), 1ns) : 0ns)};
+  SHEAF_CHECK(timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0);
+}
+
 void EventLoop::Stop() {
   if (!thread_.joinable()) return;
   SHEAF_CHECK(current_loop != this);
@@ -130,6 +162,7 @@ void EventLoop::Unwatch(int fd) {
   const auto watcher = watchers_.extract(fd);
   if (!watcher) return;
   SHEAF_CHECK(Control(EPOLL_CTL_DEL, fd, 0, nullptr));
+  has_unwatched_ = true;
   if (serving_.empty()) return;
   for (epoll_event& event : serving_) {
     if (event.data.ptr == watcher.mapped().get()) event.data.ptr = nullptr;
@@ -148,8 +181,9 @@ bool EventLoop::Control(int operation, int fd, uint32_t events, void* target) {
 
 void EventLoop::Run() {
   current_loop = this;
+  std::unique_lock turn(turn_mutex_);
   while (running_) {
-    ServeSockets();
+    ServeSockets(turn);
     RunPosted();
     RunDeferred();
   }
@@ -164,11 +198,11 @@ void EventLoop::Run() {
 }
 
 // Linux before 5.11, and some sandboxes, refuse epoll_pwait2. Timers there fire up to a millisecond late.
-int EventLoop::Wait(std::span<epoll_event> events, Duration timeout) {
+int EventLoop::Wait(std::span<epoll_event> events, Duration timeout, bool is_endless) {
   const int room = static_cast<int>(events.size());
   if (has_fine_timeouts_) {
-    const timespec fine{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
-    const int count = epoll_pwait2(epoll_.get(), events.data(), room, &fine, nullptr);
+    const timespec fine = Timespec(timeout);
+    const int count = epoll_pwait2(epoll_.get(), events.data(), room, is_endless ? nullptr : &fine, nullptr);
     if (count >= 0 || errno == EINTR) return count;
     has_fine_timeouts_ = false;
   }
@@ -180,12 +214,12 @@ int EventLoop::Wait(std::span<epoll_event> events, Duration timeout) {
 
 void EventLoop::Rest(Duration timeout) {
   pollfd wake{.fd = wake_.get(), .events = POLLIN};
-  const timespec fine{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
+  const timespec fine = Timespec(timeout);
   ppoll(&wake, 1, &fine, nullptr);
   wake_is_set_ |= wake.revents != 0;
 }
 
-void EventLoop::ServeSockets() {
+void EventLoop::ServeSockets(std::unique_lock<std::mutex>& turn) {
   const Time idle_from = Now();
   const std::optional<Time> rest_until = std::exchange(rest_until_, std::nullopt);
   Duration wait = rest_until ? std::clamp<Duration>(*rest_until - idle_from, 0ns, 1h) : 1h;
@@ -199,17 +233,27 @@ void EventLoop::ServeSockets() {
   }
   std::array<epoll_event, 256> events;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   int count = 0;
+  // That spares the kernel a timer.
+  const bool is_endless = wait > 0ns && timers_.empty() && !rest_until;
+  if (alarm_is_set_) SetAlarm(kNever);
+  wakes_at_ = is_endless ? kNever : idle_from + wait;
+  has_unwatched_ = false;
   {
     const AllowForks asleep;
+    turn.unlock();
     if (rest_until && wait > 0ns) Rest(std::exchange(wait, 0ns));
-    count = Wait(events, wait);
+    count = Wait(events, wait, is_endless);
+    const Time woke = Now();
+    turn.lock();
+    turn_began_ = woke;
   }
-  turn_began_ = Now();
   {
     const std::lock_guard lock(mutex_);
     sleeping_ = false;
   }
-  if (count < 0) return;  // interrupted, as by SIGCONT: look at the sockets before any timer fires
+  // It was interrupted, as by SIGCONT, or a borrower has made the events stale. Look again before any timer
+  // fires.
+  if (count < 0 || has_unwatched_) return;
   Dispatch(std::span(events).first(count));
   RunPosted();
   RunTimers();

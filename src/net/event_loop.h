@@ -53,6 +53,10 @@ class EventLoop {
   bool Post(Task task);
   // Runs the task and waits for it. On the loop's thread, or after Stop(), the caller runs it.
   void Call(const Task& task);
+  // If the loop is asleep with nothing posted, runs the task on the calling thread, in the loop's place, and
+  // lets it sleep on. The task may do all that the loop's own may, but for Defer(). False, and nothing is
+  // run, if it is awake, has not been made lendable, or the caller is itself a loop.
+  bool Borrow(const Task& task) noexcept;
   // Runs what was posted, then ends the thread, or leaves it asleep if IsOpenSslGone(). Not from the loop's
   // thread, nor from two threads at once.
   void Stop();
@@ -63,6 +67,8 @@ class EventLoop {
 
   // The loop's thread only.
   Time turn_began() const { return turn_began_; }
+  // Takes one more descriptor.
+  Status MakeLendable();
   Timer At(Time when, Task task);
   Timer After(Duration delay, Task task) { return At(Now() + delay, std::move(task)); }
   // Does nothing if the timer has fired or is a default one.
@@ -79,8 +85,9 @@ class EventLoop {
  private:
   void Run();
   void Rest(Duration timeout);
-  int Wait(std::span<epoll_event> events, Duration timeout);
-  void ServeSockets();
+  int Wait(std::span<epoll_event> events, Duration timeout, bool is_endless);
+  void SetAlarm(Time when);
+  void ServeSockets(std::unique_lock<std::mutex>& turn);
   void RunPosted();
   void RunTimers();
   void RunDeferred();
@@ -89,6 +96,12 @@ class EventLoop {
 
   Fd epoll_;
   Fd wake_;
+  // Held by the loop's thread while it is awake, or by a borrower. It guards all up to mutex_.
+  std::mutex turn_mutex_;
+  Fd alarm_;  // for a timer that a borrower sets
+  bool alarm_is_set_ = false;
+  Time wakes_at_;
+  bool has_unwatched_ = false;  // since the loop fell asleep
   std::unordered_map<int, std::shared_ptr<Watcher>> watchers_;
   // Each event points at its watcher. So one that is unwatched loses its events of this turn, and lives until
   // they have all been served.

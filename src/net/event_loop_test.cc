@@ -9,6 +9,7 @@
 
 #include <array>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "net/rpc_client.h"
@@ -84,6 +85,48 @@ TEST(EventLoopTest, DeferredWorkEndsATurnAndWhatItPostsFollowsTheSockets) {
   });
   over.get_future().wait();
   EXPECT_EQ(order, "first deferred socket posted");
+}
+
+void BorrowOnceAsleep(EventLoop& loop, const EventLoop::Task& task) {
+  while (!loop.Borrow(task)) std::this_thread::yield();
+}
+
+TEST(EventLoopTest, ABorrowerDoesNotWakeTheLoopButItsTimersDo) {
+  EventLoop loop("lent");
+  EXPECT_FALSE(loop.Borrow([] {}));
+  loop.Call([&] { ASSERT_TRUE(loop.MakeLendable().ok()); });
+  std::set<Time> turns;
+  for (int i = 0; i < 100; ++i) {
+    BorrowOnceAsleep(loop, [&, caller = std::this_thread::get_id()] {
+      EXPECT_EQ(std::this_thread::get_id(), caller);
+      EXPECT_EQ(EventLoop::Current(), &loop);
+      turns.insert(loop.turn_began());
+      loop.After(1h - (i * 1s), [] {});
+    });
+  }
+  EXPECT_LE(turns.size(), 2);  // Call() may have left it one more
+  EXPECT_EQ(EventLoop::Current(), nullptr);
+
+  for (int i = 0; i < 3; ++i) {
+    std::promise<void> fired;
+    BorrowOnceAsleep(loop, [&] { loop.After(1ms, [&] { fired.set_value(); }); });
+    ASSERT_EQ(fired.get_future().wait_for(60s), std::future_status::ready);
+    loop.Call([] {});
+  }
+}
+
+TEST(EventLoopTest, AWatcherThatABorrowerUnwatchesGetsNoEventThatHadWokenTheLoop) {
+  EventLoop loop("lent");
+  loop.Call([&] { ASSERT_TRUE(loop.MakeLendable().ok()); });
+  const auto ready = std::make_shared<Ready>();
+  int served = 0;
+  ready->action = [&] { ++served; };
+  BorrowOnceAsleep(loop, [&] {
+    ASSERT_TRUE(loop.Watch(ready->fd.get(), EPOLLIN, ready).ok());
+    std::this_thread::sleep_for(50ms);
+    loop.Unwatch(ready->fd.get());
+  });
+  loop.Call([&] { EXPECT_EQ(served, 0); });
 }
 
 TEST(EventLoopTest, AShortageOfDescriptorsOrThreadsIsAnError) {
