@@ -120,11 +120,33 @@ bool CatalogKeeper::Offer(const Bytes& encoded) {
   return true;
 }
 
+void CatalogKeeper::ReadAhead(const BytePatch& patch, std::function<void()> done) {
+  context_.host.Compute(
+      Lane::kMemory,
+      [patch, base = common_, freed_there = std::move(replaced_)]() -> std::optional<ReadPatch> {
+        const Result<Bytes> common = ApplyPatch(base.span(), patch);
+        if (!common.ok()) return std::nullopt;
+        return ReadPatch{patch.base, patch.result, *common, ReadCatalog(common->span())};
+      },
+      [this, done = std::move(done)](std::optional<ReadPatch> read) {
+        read_ahead_ = std::move(read);
+        done();
+        read_ahead_.reset();
+      });
+}
+
+CatalogKeeper::ReadPatch CatalogKeeper::Read(const BytePatch& patch) {
+  std::optional<ReadPatch> read = std::exchange(read_ahead_, std::nullopt);
+  if (read && read->base == patch_base_ && read->base == patch.base && read->result == patch.result)
+    return *std::move(read);
+  const Bytes common = Patched(patch);
+  read_in_place_ += common.empty() ? 0 : 1;
+  return {patch.base, patch.result, common, ReadCatalog(common.span())};
+}
+
 bool CatalogKeeper::Offer(const BytePatch& patch, std::span<const CopyChecksum> checksums) {
-  Bytes common = Patched(patch);
-  if (common.empty()) return false;
-  Result<Catalog> offered = ReadCatalog(common.span());
-  if (!MayAdopt(offered)) return false;
+  auto [base, result, common, offered] = Read(patch);
+  if (common.empty() || !MayAdopt(offered)) return false;
   AddChecksums(checksums, *offered);
   // A log starts from the snapshot's bytes, which lack any fields that only the leader knows.
   if (patches_ && patches_->empty() && patch.base != Checksum(Encode(CommonPart(*known_)).span()))
@@ -202,7 +224,7 @@ void CatalogKeeper::Announce() {
 
 void CatalogKeeper::Adopt(Catalog catalog, Bytes common) {
   AddChecksums(KnownChecksums(*known_), catalog);
-  known_ = std::make_shared<Catalog>(std::move(catalog));
+  replaced_ = std::exchange(known_, std::make_shared<Catalog>(std::move(catalog)));
   common_ = std::move(common);
   patch_base_ = Checksum(common_.span());
   checksums_ = ChecksumsFor(*known_, context_.name());

@@ -49,6 +49,8 @@ class CatalogKeeper {
   bool Offer(const Bytes& encoded);
   // The same for a patch, with the checksums that it leaves out.
   bool Offer(const BytePatch& patch, std::span<const CopyChecksum> checksums);
+  // Does most of that one's work on Lane::kMemory, in case the patch is offered once `done` is called.
+  void ReadAhead(const BytePatch& patch, std::function<void()> done);
   // Takes those that the known catalog lacks.
   void Learn(std::span<const CopyChecksum> checksums);
 
@@ -56,6 +58,8 @@ class CatalogKeeper {
   uint64_t patch_base() const { return patch_base_; }
   // What a patch gives. Empty if it does not apply.
   Bytes Patched(const BytePatch& patch);
+  // How many patches were offered that had not been read ahead.
+  uint64_t read_in_place() const { return read_in_place_; }
   // Those of this node's duties.
   const std::vector<CopyChecksum>& checksums() const { return checksums_; }
 
@@ -105,6 +109,14 @@ class CatalogKeeper {
   void ShowView(const GetViewRequest& request, const ReplyTask& reply);
 
  private:
+  struct ReadPatch {
+    uint64_t base = 0;  // both as in the patch
+    uint64_t result = 0;
+    Bytes common;
+    Result<Catalog> catalog;
+  };
+
+  ReadPatch Read(const BytePatch& patch);
   Status TakeStored(Result<Catalog> catalog, bool synced, DiskTraces traces);
   void ReadAgain();
   bool MayAdopt(const Result<Catalog>& offered);
@@ -133,6 +145,9 @@ class CatalogKeeper {
   std::shared_ptr<const Catalog> shown_ = known_;
   Bytes common_;  // known_'s CommonPart, encoded
   uint64_t patch_base_ = 0;
+  std::optional<ReadPatch> read_ahead_;
+  std::shared_ptr<const Catalog> replaced_;  // the last known one, for the lane to free
+  uint64_t read_in_place_ = 0;
   std::vector<CopyChecksum> checksums_;
   // What leads from the last snapshot to common_. Nothing if the next write must be a snapshot.
   std::optional<std::vector<BytePatch>> patches_;

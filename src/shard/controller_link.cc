@@ -14,6 +14,8 @@ constexpr Duration kPauseBetweenControllers = 10ms;
 constexpr Duration kPauseBetweenRounds = 300ms;
 // Keeps a leader that answers at once, with nothing that this node can use, from causing a busy loop.
 constexpr Duration kFruitlessInterval = 200ms;
+// A catalog is read at low priority. If that starves, the agent reads it, long before the node seems silent.
+constexpr Duration kLongestReadAhead = 100ms;
 constexpr size_t kRoundsBeforeWarning = 20;
 
 // A checksum of the parts of a heartbeat that the leader should hear of at once.
@@ -114,15 +116,30 @@ void ControllerLink::Send() {
     if (Result<Catalog> witnessed = ReadCatalog(witness_.synced_catalog().span()); witnessed.ok())
       heartbeat.witnessed = *std::move(witnessed);
   }
-  context_.host.CallMessage<HeartbeatReply>(leader(), kHeartbeat, heartbeat, kHeartbeatTimeout,
-                                            [this, sequence = sequence_, target = target_,
-                                             sent_at = context_.host.Now()](Result<HeartbeatReply> reply) {
-                                              if (target != target_) return;
-                                              if (reply.ok()) return OnReply(sequence, sent_at, *reply);
-                                              // An early heartbeat must not hide that the controller has
-                                              // stopped answering.
-                                              if (sequence > answered_) OnFailure(reply.status());
-                                            });
+  context_.host.CallMessage<HeartbeatReply>(
+      leader(), kHeartbeat, heartbeat, kHeartbeatTimeout,
+      [this, sequence = sequence_, target = target_, sent_at = context_.host.Now()](
+          Result<HeartbeatReply> reply) { OnAnswer({sequence, target, sent_at, std::move(reply)}); });
+}
+
+// All of an answer waits for its catalog, as if it had travelled for longer: its lease rests on that catalog.
+void ControllerLink::OnAnswer(Answer answer) {
+  TakeAnswer();
+  const Answer& waiting = waiting_.emplace(std::move(answer));
+  if (!waiting.reply.ok() || !waiting.reply->catalog_patch) return TakeAnswer();
+  const auto take = [this, sequence = waiting.sequence] {
+    if (waiting_ && waiting_->sequence == sequence) TakeAnswer();
+  };
+  catalogs_.ReadAhead(*waiting.reply->catalog_patch, take);
+  context_.host.After(kLongestReadAhead, take);
+}
+
+void ControllerLink::TakeAnswer() {
+  const std::optional<Answer> answer = std::exchange(waiting_, std::nullopt);
+  if (!answer || answer->target != target_) return;
+  if (answer->reply.ok()) return OnReply(answer->sequence, answer->sent_at, *answer->reply);
+  // An early heartbeat must not hide that the controller has stopped answering.
+  if (answer->sequence > answered_) OnFailure(answer->reply.status());
 }
 
 void ControllerLink::SendAfter(Duration delay) {

@@ -52,9 +52,18 @@ class ControllerLink {
   const std::string& leader() const { return target_; }
 
  private:
+  struct Answer {
+    uint64_t sequence;
+    std::string target;
+    Time sent_at;
+    Result<HeartbeatReply> reply;
+  };
+
   Heartbeat Compose() const;
   void Send();
   void SendAfter(Duration delay);
+  void OnAnswer(Answer answer);
+  void TakeAnswer();
   void OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply);
   bool Obey(const HeartbeatReply& reply);
   void SetRefusal(const Status& refusal);
@@ -68,9 +77,10 @@ class ControllerLink {
 
   std::vector<std::string> controllers_;  // those configured, and those that a leader last named
   std::string target_;
-  size_t failures_ = 0;    // in a row
-  uint64_t sequence_ = 0;  // of the last heartbeat sent; only its answer leads to the next
-  uint64_t answered_ = 0;  // the highest sequence that was answered
+  std::optional<Answer> waiting_;  // for its catalog to be read
+  size_t failures_ = 0;            // in a row
+  uint64_t sequence_ = 0;          // of the last heartbeat sent; only its answer leads to the next
+  uint64_t answered_ = 0;          // the highest sequence that was answered
   uint64_t session_ = 0;
   uint64_t overdue_ = 0;
   std::set<std::string> absent_peers_;

@@ -19,7 +19,7 @@ namespace sheaf {
 enum class Lane : uint8_t {
   kStore = 0,    // every ShardStore call that may block
   kCatalog = 1,  // the catalog's file, which must not wait behind a seal
-  kMemory = 2,   // scans, which never wait for the disk
+  kMemory = 2,   // scans and the decoding of catalogs, which never wait for the disk
 };
 
 using ReplyTask = std::function<void(Result<Bytes>)>;

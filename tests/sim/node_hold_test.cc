@@ -9,12 +9,18 @@ class NodeHoldTest : public NodeTest {
   void StartLeader() {
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
       HeartbeatReply answer = answer_;
-      if (Decode<Heartbeat>(request)->known != control_.catalog.stamp)
+      const Heartbeat heartbeat = *Decode<Heartbeat>(request);
+      if (heartbeat.known != control_.catalog.stamp && sends_patches_) {
+        answer.catalog_patch =
+            MakePatch({.checksum = heartbeat.patch_base}, EncodeOutlined(control_.catalog));
+      } else if (heartbeat.known != control_.catalog.stamp) {
         answer.catalog = Encode(control_.catalog);
+      }
       reply(Encode(answer));
     });
   }
 
+  bool sends_patches_ = false;
   HeartbeatReply answer_{.session = 1, .held_ms = 0};
 };
 
@@ -66,6 +72,22 @@ TEST_F(NodeHoldTest, AReplicaThatNobodyCallsSendsNoHedgeBackBeforeTheMomentAndPa
   EXPECT_EQ(news.required(), 1);
   simulator_.RunFor(CutOverPlan::kMostSlack + 50ms);
   EXPECT_EQ(news.required(), 2);
+}
+
+TEST_F(NodeHoldTest, TheAgentReadsACatalogItselfOnlyIfTheLaneIsStarved) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  sends_patches_ = answer_.vouches = true;
+  StartLeader();
+  simulator_.RunFor(kAmpleTime);
+  const CatalogKeeper& catalogs = nodes_[0]->agent().catalogs();
+  for (const bool starved : {false, false, true}) {
+    if (starved) nodes_[0]->Hang(Lane::kMemory, kAmpleTime);
+    std::ignore = control_.News();
+    simulator_.RunFor(500ms);
+    EXPECT_EQ(catalogs.known().stamp, control_.catalog.stamp);
+    EXPECT_EQ(catalogs.read_in_place(), starved ? 1 : 0);
+  }
 }
 
 }  // namespace
