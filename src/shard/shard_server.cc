@@ -17,6 +17,8 @@ namespace {
 // 3% of a core that another thread wants whole. More holds up reads where many nodes share a core, and the
 // idle class starves (journal/loading-priority.md).
 constexpr int kLoadingNiceness = 15;
+// Every commit waits for a catalog's write. This is the least at which a short turn ranks behind a usual one.
+constexpr int kCatalogNiceness = 10;
 
 // Rows travel on connections of their own, so that they never delay a heartbeat or a ping.
 bool CarriesRows(uint16_t type) {
@@ -117,6 +119,8 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
   SHEAF_TRY(status);
   // This waits behind the first load, during which the node serves nothing.
   for (EventLoop* loop : {&bulk_loop_, &store_loop_}) loop->Post([] { RunInShortTurns(kLoadingNiceness); });
+  catalog_loop_.Post([] { RunInShortTurns(kCatalogNiceness); });
+  agent_loop_.Post([] { RunInShortTurns(0); });  // Heartbeats need their full share.
   address_ = server_->address();
   return {};
 }
