@@ -108,7 +108,7 @@ def test_rows_values_and_pools_have_pytorchs_bits(
 def test_out_takes_the_bytes_and_a_missing_row_is_zeros(kind: Kind) -> None:
     packed, halves = kind.packed(8), floats(5, 3).half()
     client = InMemoryClient({"ad": packed, "user": halves}, dtype={"ad": kind.name})
-    out = [np.ones((2, 40), np.uint8)[:, 1 : 1 + packed.shape[1]], np.ones((1, 3), np.float16)]
+    out: list[Any] = [np.ones((2, 40), np.uint8)[:, 1 : 1 + packed.shape[1]], np.ones((1, 3), np.float16)]
     result = client.lookup({"ad": [4, ROWS], "user": [2]}, out=out)
     assert bits(out[0][0]) == bits(packed[4])
     assert result.dequantized("ad").tolist() == [kind.call("unpack", packed)[4].tolist(), [0] * 8]
@@ -177,6 +177,7 @@ def test_parquet_holds_packed_rows(cluster: Cluster, table: str, kind: Kind, tmp
 
 @each_kind
 def test_what_cannot_be_packed_rows_is_refused(cluster: Cluster, kind: Kind, tmp_path: Path) -> None:
+    rows: Any
     for rows, reason in [
         (np.zeros((3, kind.tail), np.uint8), f"{kind.tail} bytes of scale and bias"),
         (np.zeros((3, 16), np.float32), "never converts"),

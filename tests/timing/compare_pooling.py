@@ -31,7 +31,7 @@ def rows_of(dtype: str, dim: int) -> torch.Tensor:
 
 def operator(dtype: str, rows: torch.Tensor, count: int, bag: int, weighted: bool) -> Callable[[], object]:
     if bag == 0 and dtype not in OPERATORS:
-        return rows[:count].float
+        return functools.partial(torch.Tensor.float, rows[:count])
     if bag == 0:
         return functools.partial(getattr(torch.ops.quantized, f"{OPERATORS[dtype]}_unpack"), rows[:count])
     pool = (
