@@ -79,7 +79,7 @@ Status Batch::Add(const PendingLookup& lookup) {
     pieces_.reserve(features);
     parts_.reserve(std::min(features, tables.size()));
   }
-  std::pmr::polymorphic_allocator<> allocator(arena_.get());
+  std::pmr::polymorphic_allocator<> allocator(memory_.get());
   Member* const member = members_.emplace_back(allocator.new_object<Member>(*this, lookup));
   member->total_row_bytes = row_bytes;
   if (named) member->asked = {.tables = request.tables, .lengths = request.lengths, .ids = request.ids};
@@ -129,7 +129,7 @@ void Batch::Plan(const BatchPath& path) {
   RowFinder::OfThisThread().Prefetch();
   AddCacheSources();
   PlaceRefs();
-  CallWriter writer(version_->manifest().plan.shards, first_call_source_, arena_.get());
+  CallWriter writer(version_->manifest().plan.shards, first_call_source_, memory_.get());
   for (size_t number = 0; number < parts_.size(); ++number) {
     // A quiet reader finds none of this in the processor's caches.
     const Part& coming = parts_[std::min(number + 1, parts_.size() - 1)];

@@ -5,9 +5,9 @@
 #include <memory>
 #include <vector>
 
-#include "base/arena.h"
 #include "base/bytes.h"
 #include "batch/call_writer.h"
+#include "batch/flat_memory.h"
 #include "batch/lookup.h"
 #include "batch/routes.h"
 #include "batch/row_finder.h"
@@ -150,20 +150,20 @@ class Batch : public std::enable_shared_from_this<Batch> {
   const VersionPtr version_;
   const std::shared_ptr<const HotCache> cache_;
   const uint16_t flags_;
-  Arena<size_t{12} << 10> arena_;  // enough for a lookup of forty tables and a dozen calls
-  std::pmr::vector<Member*> members_{arena_.get()};
-  std::pmr::vector<Piece> pieces_{arena_.get()};
-  std::pmr::vector<Part> parts_{arena_.get()};
-  std::pmr::vector<uint32_t> newest_part_{arena_.get()};  // by position in the manifest
+  FlatMemory<size_t{12} << 10> memory_;  // enough for a lookup of forty tables and a dozen calls
+  std::pmr::vector<Member*> members_{memory_.get()};
+  std::pmr::vector<Piece> pieces_{memory_.get()};
+  std::pmr::vector<Part> parts_{memory_.get()};
+  std::pmr::vector<uint32_t> newest_part_{memory_.get()};  // by position in the manifest
   ByGroup<Demand> demand_{};
 
   BatchPath path_;
   Buffer refs_;      // a RowRef for each ID that is not verbatim, by piece
   Buffer messages_;  // of all the calls
   // The first is all zeros, then come the cache's, and then the calls', whose rows are set as replies arrive.
-  std::pmr::vector<RefSource> sources_{arena_.get()};
+  std::pmr::vector<RefSource> sources_{memory_.get()};
   uint32_t first_call_source_ = 0;
-  std::pmr::vector<Call> calls_{arena_.get()};
+  std::pmr::vector<Call> calls_{memory_.get()};
   size_t calls_answered_ = 0;
   bool any_partial_reply_ = false;
   bool any_answer_given_ = false;

@@ -12,9 +12,9 @@ namespace sheaf {
 // otherwise miss the processor's caches several times for each array, one miss after another. Nothing is
 // freed until it is destroyed.
 template <size_t kBytes>
-class Arena {
+class FlatMemory {
  public:
-  Arena() { PrefetchBytes(block_.data(), kBytes); }  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  FlatMemory() { PrefetchBytes(block_.data(), kBytes); }  // NOLINT(cppcoreguidelines-pro-type-member-init)
 
   std::pmr::memory_resource* get() { return &resource_; }
 
