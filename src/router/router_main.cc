@@ -18,7 +18,8 @@ Status RunRouter(const ConfigFile& file) {
       .cluster = node,  // NOLINT(cppcoreguidelines-slicing)
       .router_name = node.name,
       .threads = static_cast<int>(file.Integer(
-          "threads", std::clamp(AllowedCpuCount() * 3 / 4, 1, kMostDefaultThreads), 1, kMaxEngineThreads)),
+          "threads", std::clamp(AllowedCpuCount() - (AllowedCpuCount() / 4), 1, kMostDefaultThreads), 1,
+          kMaxEngineThreads)),
       .defences = file.Boolean("defences", true)};
   if (!file.Boolean("cache", true)) engine.cluster.cache_bytes = 0;
   // Threads that wake each other would otherwise be put on one processor, while another stands idle.
