@@ -1,6 +1,7 @@
 #include "store/snapshot_editor.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <utility>
 
@@ -81,24 +82,30 @@ Status SnapshotEditor::ShortenTags() {
 
 Result<SnapshotEditor> SnapshotEditor::Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots,
                                              size_t rows) {
-  constexpr size_t kAhead = 2 * TableView::kLookAhead;
+  constexpr size_t kLot = 64;
   SnapshotEditor editor(std::make_shared<Arena>(heap, row_bytes));
   const std::byte* slot = slots.data();
   const size_t stride = editor.arena().stride();
   editor.arena().AddSlots(std::move(slots), rows);
   SHEAF_TRY(editor.MakeIndex(row_bytes, rows));
   const TableView& view = editor.view();
-  for (SlotNumber i = 0; i < rows; ++i, slot += stride) {
-    if (i + 2 * kAhead < rows) {
-      Prefetch(slot + 2 * kAhead * stride);
-      const uint64_t later = IndexKey(IdIn(slot + kAhead * stride), view.seed);
-      Prefetch(view.Page(later).Home(later));
+  // One row's steps each wait for the last. Short loops over a lot let the processor overlap several rows.
+  std::array<uint64_t, kLot> ids{};
+  std::array<uint64_t, kLot> keys{};
+  for (SlotNumber first = 0; first < rows; first += kLot) {
+    const size_t count = std::min(kLot, rows - first);
+    for (size_t i = 0; i < count; ++i, slot += stride) {
+      Prefetch(slot, kLot * stride);
+      ids[i] = IdIn(slot);
+      keys[i] = IndexKey(ids[i], view.seed);
+      Prefetch<Cache::kFirst>(view.Page(keys[i]).Home(keys[i]));
+      editor.digest().Add(ids[i], RowIn(slot), row_bytes);
     }
-    const uint64_t key = IndexKey(IdIn(slot), view.seed);
-    if (view.Find(IdIn(slot), key) != nullptr) return Error(Code::kConflict, "an ID is repeated");
-    SHEAF_TRY(editor.MakeRoom(key));
-    IndexPage(view.Page(key)).Insert(key, view.mask, i);
-    editor.digest().Add(IdIn(slot), RowIn(slot), row_bytes);
+    for (size_t i = 0; i < count; ++i) {
+      if (view.Find(ids[i], keys[i]) != nullptr) return Error(Code::kConflict, "an ID is repeated");
+      if (IndexPage(view.Page(keys[i])).full()) SHEAF_TRY(editor.MakeRoom(keys[i]));
+      IndexPage(view.Page(keys[i])).Insert(keys[i], view.mask, first + i);
+    }
   }
   return editor;
 }
