@@ -88,7 +88,7 @@ class GuardedDisk::Reader final : public ReadableFile {
     return disk_.Watch([&] { return file_->Read(offset, size, out); });
   }
   Result<uint64_t> Size() override { return file_->Size(); }
-  void Preload() override { file_->Preload(); }
+  void Preload(uint64_t offset, uint64_t size) override { file_->Preload(offset, size); }
   void DropCache() override { file_->DropCache(); }
 
  private:

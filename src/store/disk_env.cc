@@ -182,12 +182,12 @@ class DiskReader final : public ReadableFile {
     return static_cast<uint64_t>(info.st_size);
   }
 
-  void Preload() override {
+  void Preload(uint64_t offset, uint64_t size) override {
     // One call reads no more than the device's read-ahead window, which is at least this by default.
-    constexpr off_t kStepBytes = off_t{128} << 10;
-    const Result<uint64_t> size = Size();
-    for (off_t at = 0; size.ok() && at < static_cast<off_t>(*size); at += kStepBytes) {
-      posix_fadvise(fd_.get(), at, kStepBytes, POSIX_FADV_WILLNEED);
+    constexpr uint64_t kStepBytes = uint64_t{128} << 10;
+    for (uint64_t done = 0; done < size; done += kStepBytes) {
+      posix_fadvise(fd_.get(), static_cast<off_t>(offset + done),
+                    static_cast<off_t>(std::min(kStepBytes, size - done)), POSIX_FADV_WILLNEED);
     }
   }
 

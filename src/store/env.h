@@ -43,8 +43,9 @@ class ReadableFile {
 
   virtual Result<uint64_t> Size() = 0;
 
-  // Starts reading the whole file into the page cache, in order, so that scattered Reads do not seek.
-  virtual void Preload() = 0;
+  // Starts to read these bytes, as far as the file has them. Reading them then makes the system read no
+  // others.
+  virtual void Preload(uint64_t offset, uint64_t size) = 0;
 
   // Drops the file from the page cache, so that it uses no memory and the next Read tests the disk.
   virtual void DropCache() = 0;

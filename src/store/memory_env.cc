@@ -67,7 +67,7 @@ class MemoryEnv::Reader final : public ReadableFile {
     return inode_->content.size();
   }
 
-  void Preload() override {}
+  void Preload(uint64_t /*offset*/, uint64_t /*size*/) override {}
   void DropCache() override {}
 
  private:

@@ -7,6 +7,11 @@
 #include "base/status.h"
 
 namespace sheaf {
+namespace {
+
+constexpr uint64_t kReadAheadBytes = uint64_t{4} << 20;
+
+}  // namespace
 
 Scrubber::Scrubber(Env& env, const HeldCopies& copies) : env_(env) {
   std::set<const Snapshot*> seen;
@@ -70,7 +75,17 @@ Result<bool> Scrubber::CheckSegment(uint64_t max_bytes) {
   reader.file().DropCache();
   std::vector<uint64_t> ids;
   auto next = chunks.begin();
+  auto preloaded = next;
+  uint64_t planned_bytes = findings_.checked_bytes;
   for (; next != chunks.end() && findings_.checked_bytes < max_bytes; ++next) {
+    // Left to guess, the system reads far beyond a short step, and all of that is dropped again.
+    for (; preloaded != chunks.end() &&
+           planned_bytes < std::min(max_bytes, findings_.checked_bytes + kReadAheadBytes);
+         ++preloaded) {
+      const uint64_t bytes = preloaded->first->bytes(preloaded->second);
+      reader.file().Preload(preloaded->first->offset, bytes);
+      planned_bytes += bytes;
+    }
     const auto [chunk, row_bytes] = *next;
     ids.resize(chunk->ids());
     SHEAF_TRY(reader.ReadIds(*chunk, ids.data()));

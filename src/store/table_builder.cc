@@ -183,7 +183,7 @@ Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
   auto found = readers_.find(ref);
   if (found == readers_.end()) {
     SHEAF_ASSIGN(SegmentReader reader, SegmentReader::Open(env_, ref));
-    if (cold_) reader.file().Preload();
+    if (cold_) reader.file().Preload(0, ref.file_bytes);
     found = readers_.emplace(ref, std::move(reader)).first;
   }
   return &found->second;
