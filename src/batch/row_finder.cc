@@ -11,11 +11,13 @@ namespace {
 
 constexpr size_t kLeastSlots = 1024;
 constexpr size_t kSlotsPerId = 8;
+constexpr size_t kMostSlotsOfSmallPart = 512;
 constexpr size_t kHitsAhead = 16;
 constexpr size_t kMostPrefetchedBytes = 512;  // The processor follows a longer row by itself.
 
 [[gnu::always_inline]] inline void PrefetchEntry(const CachedRows::Index& cache, uint32_t slot) {
   PrefetchBytes<Cache::kFirst>(cache.Row(slot).data(), std::min(cache.row_bytes, kMostPrefetchedBytes));
+  Prefetch<Cache::kFirst>(cache.keys + slot);
   Prefetch<Cache::kFirst>(cache.checks + slot);
   Prefetch<Cache::kFirst>(cache.statuses + slot);
 }
@@ -24,7 +26,8 @@ SHEAF_VECTORISED void HashIds(std::span<const uint64_t> ids, uint64_t salt, uint
   for (size_t i = 0; i < ids.size(); ++i) keys[i] = KeyOf(ids[i], salt);
 }
 
-// In four passes, so that the arithmetic in the first two is vectorised. Returns how many it missed.
+// In three passes, so that the arithmetic in the first two is vectorised. Lists the positions that it missed
+// and the slots that it hit, and returns how many it missed.
 SHEAF_VECTORISED size_t ProbeCache(const CachedRows::Index cache, RowRef first_slot,
                                    std::span<const uint64_t> keys, RowRef* __restrict refs,
                                    uint32_t* __restrict misses, uint32_t* __restrict hits) {
@@ -34,18 +37,29 @@ SHEAF_VECTORISED size_t ProbeCache(const CachedRows::Index cache, RowRef first_s
   size_t missed = 0;
   for (size_t i = 0; i < keys.size(); ++i) {
     misses[missed] = i;
-    hits[i - missed] = i;
+    hits[i - missed] = OffsetOf(refs[i]);
     missed += cache.Holds(OffsetOf(refs[i]), keys[i]) ? 0 : 1;
   }
-  const size_t held = keys.size() - missed;
-  for (size_t i = 0; i < held + kHitsAhead; ++i) {
-    if (i < held) PrefetchEntry(cache, OffsetOf(refs[hits[i]]));
-    if (i < kHitsAhead) continue;
-    const uint32_t hit = hits[i - kHitsAhead];
-    if (!cache.IsSound(OffsetOf(refs[hit]), keys[hit])) [[unlikely]]
-      misses[missed++] = hit;
-  }
   return missed;
+}
+
+// Reorders `slots`. In a small part, which a lookup may hit over and over, each is checked once.
+SHEAF_VECTORISED bool SlotsAreSound(const CachedRows::Index part, std::span<uint32_t> slots) {
+  if (part.hash.slots < kMostSlotsOfSmallPart) {
+    std::array<uint8_t, kMostSlotsOfSmallPart> seen{};
+    size_t distinct = 0;
+    for (const uint32_t slot : slots) {
+      slots[distinct] = slot;
+      distinct += 1 - std::exchange(seen[slot], 1);
+    }
+    slots = slots.first(distinct);
+  }
+  for (size_t i = 0; i < slots.size() + kHitsAhead; ++i) {
+    if (i < slots.size()) PrefetchEntry(part, slots[i]);
+    if (i >= kHitsAhead && !part.IsSound(slots[i - kHitsAhead], part.keys[slots[i - kHitsAhead]]))
+      return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -78,14 +92,7 @@ bool RowFinder::AreSound(const CachedRows::Index& part, uint32_t source, std::sp
     hits_[held] = OffsetOf(ref);
     held += SourceOf(ref) == source ? 1 : 0;
   }
-  for (size_t i = 0; i < held; ++i) {
-    if (i + kHitsAhead < held) {
-      PrefetchEntry(part, hits_[i + kHitsAhead]);
-      sheaf::Prefetch<Cache::kFirst>(part.keys + hits_[i + kHitsAhead]);
-    }
-    if (!part.IsSound(hits_[i], part.keys[hits_[i]])) return false;
-  }
-  return true;
+  return SlotsAreSound(part, std::span(hits_).first(held));
 }
 
 size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __restrict refs) {
@@ -94,8 +101,16 @@ size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __res
   if (large.keys == nullptr) {
     std::iota(misses, misses + count, 0);
   } else {
-    count = ProbeCache(large, MakeRowRef(target.cache_source, 0, 0), {keys_.data(), count}, refs, misses,
+    const size_t asked = count;
+    count = ProbeCache(large, MakeRowRef(target.cache_source, 0, 0), {keys_.data(), asked}, refs, misses,
                        hits_.data());
+    if (!SlotsAreSound(large, std::span(hits_).first(asked - count))) [[unlikely]] {
+      count = 0;
+      for (uint32_t i = 0; i < asked; ++i) {
+        const uint32_t slot = OffsetOf(refs[i]);
+        if (!large.Holds(slot, keys_[i]) || !large.IsSound(slot, keys_[i])) misses[count++] = i;
+      }
+    }
   }
   if (small.keys == nullptr) return count;
 
