@@ -228,10 +228,7 @@ void ControllerService::Handle(uint16_t type, const Bytes& payload, const Respon
   if (!leader_) return responder.Fail(NotLeader());
   if (type == kGetStatus) ReportRefusals();
   leader_->Handle(
-      type, payload, Now(),
-      [responder](const Result<Bytes>& reply) {
-        reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
-      },
+      type, payload, Now(), [responder](const Result<Bytes>& reply) { responder.Finish(reply); },
       responder.Who(), responder.models());
   ScheduleTick();
 }

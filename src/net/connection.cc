@@ -164,7 +164,7 @@ void Connection::FailUnless(const Status& status) {
 void Connection::SendLastWord(std::string_view why, Code code) {
   const Payload text = Bytes::Copy(AsBytes(why));
   const std::lock_guard lock(mutex_);
-  Transmit({.header = MakeFrameHeader(kRefusal, 0, code, text), .payload = text.bytes});
+  Transmit(MakeFrameHeader(kRefusal, 0, code, text), text.bytes);
 }
 
 // Receiving
@@ -436,16 +436,15 @@ void Connection::UpdateEvents() {
 void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code, bool was_cut_off,
                       Reason reason) {
   const Health word = was_cut_off ? Health::kCutOff : health();
-  Outgoing frame{.header = MakeFrameHeader(type, call, code, payload, word, reason),
-                 .payload = payload.bytes};
+  const FrameHeader header = MakeFrameHeader(type, call, code, payload, word, reason);
   const std::lock_guard lock(mutex_);
   if (closed_) return;
   if (open_) {
-    if (AnnounceChange()) Transmit(frame);
+    if (AnnounceChange()) Transmit(header, payload.bytes);
     return;
   }
-  unsent_bytes_ += frame.payload.size();
-  early_.push_back(std::move(frame));
+  unsent_bytes_ += payload.bytes.size();
+  early_.push_back({.header = header, .payload = payload.bytes});
 }
 
 void Connection::SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off) {
@@ -454,18 +453,27 @@ void Connection::SendError(uint16_t type, uint64_t call, const Status& error, bo
        peer_knows_reasons_ ? error.reason() : Reason::kNone);
 }
 
-void Connection::Transmit(const Outgoing& frame) try {
-  const size_t padding = RoundUp(frame.payload.size(), kFrameAlignment) - frame.payload.size();
-  const std::array<ByteSpan, 3> pieces = {std::as_bytes(std::span(&frame.header, 1)), frame.payload,
-                                          std::span(kPadding).first(padding)};
-  if (tls_ && !handshaking_) return tls_->Write(pieces).ok() ? Emit(tls_->TakeOutput()) : Abort();
-  size_t written = unsent_.empty() ? Write(pieces) : 0;
+void Connection::Transmit(const FrameHeader& header, const Bytes& payload) try {
+  const auto head = std::as_bytes(std::span<const FrameHeader, 1>(&header, 1));
+  const ByteSpan padding =
+      std::span(kPadding).first(RoundUp(payload.size(), kFrameAlignment) - payload.size());
+  // TLS would have to copy pieces to join them.
+  const Bytes whole = payload.Between(head, padding);
+  const Bytes& body = whole.empty() ? payload : whole;
+  const std::array<ByteSpan, 3> apart = {head, body, padding};
+  const std::span<const ByteSpan> pieces =
+      whole.empty() ? std::span(apart).subspan(0) : std::span(apart).subspan(1, 1);
+  if (tls_ && !handshaking_) {
+    const Status sealed = tls_->Write(pieces, [this](auto records) { return Offer(records); });
+    return sealed.ok() ? Emit(tls_->TakeOutput()) : Abort();
+  }
+  size_t written = Offer(pieces);
   for (const ByteSpan piece : pieces) {
     const size_t done = std::min(written, piece.size());
     written -= done;
     if (done == piece.size()) continue;
-    Queue(piece.data() == frame.payload.data() ? frame.payload.Slice(done, piece.size() - done)
-                                               : Bytes::Copy(piece.subspan(done)));
+    Queue(piece.data() == body.data() ? body.Slice(done, piece.size() - done)
+                                      : Bytes::Copy(piece.subspan(done)));
   }
   UpdateEvents();
 } catch (const std::bad_alloc&) {
@@ -477,7 +485,7 @@ void Connection::Abort() { shutdown(socket_.get(), SHUT_RDWR); }
 
 void Connection::Emit(const Bytes& bytes) {
   if (bytes.empty()) return;
-  const size_t written = unsent_.empty() ? Write(std::array{bytes.span()}) : 0;
+  const size_t written = Offer(std::array{bytes.span()});
   if (written == bytes.size()) return;
   Queue(bytes.Slice(written, bytes.size() - written));
   UpdateEvents();

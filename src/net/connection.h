@@ -149,7 +149,8 @@ class Connection final : public EventLoop::Watcher,
   void DropSocket();
   void TransmitHello(const Hello& hello);
   bool AnnounceChange();
-  void Transmit(const Outgoing& frame);
+  void Transmit(const FrameHeader& header, const Bytes& payload);
+  size_t Offer(std::span<const ByteSpan> pieces) { return unsent_.empty() ? Write(pieces) : 0; }
   void Emit(const Bytes& bytes);
   void Queue(Bytes bytes);
   void Abort();

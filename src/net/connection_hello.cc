@@ -18,7 +18,7 @@ Hello Connection::OwnHello() const {
 
 void Connection::TransmitHello(const Hello& hello) {
   const Payload payload = Encode(hello);
-  Transmit({.header = MakeFrameHeader(kHello, 0, Code::kOk, payload), .payload = payload.bytes});
+  Transmit(MakeFrameHeader(kHello, 0, Code::kOk, payload), payload.bytes);
 }
 
 void Connection::Greet() {
@@ -101,7 +101,7 @@ void Connection::BecomeOpen() {
     open_ = true;
     for (const Outgoing& frame : std::exchange(early_, {})) {
       unsent_bytes_ -= frame.payload.size();
-      if (AnnounceChange()) Transmit(frame);
+      if (AnnounceChange()) Transmit(frame.header, frame.payload);
     }
   }
   if (handlers_.on_open) handlers_.on_open(*this);

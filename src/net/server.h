@@ -25,6 +25,8 @@ class Responder {
 
   void Send(const Payload& payload) const;
   void Fail(const Status& error) const;
+  // One or the other. With TLS, bytes that nobody else holds are copied less.
+  void Finish(Result<Bytes> reply) const { reply.ok() ? Send(*std::move(reply)) : Fail(reply.status()); }
   template <class Message>
   void Reply(const Message& message) const {
     Send(Encode(message));

@@ -54,8 +54,8 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
       kGetView, kAnyRight, [this](const GetViewRequest& request, const Responder& responder) {
         security_.identity().NoteSeen(request.known_cluster, request.known_version);
         const Status allowed = request.CheckScope(responder.models());
-        const Result<Bytes> reply = allowed.ok() ? models_->AnswerView(request) : allowed;
-        reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+        Result<Bytes> reply = allowed.ok() ? models_->AnswerView(request) : allowed;
+        responder.Finish(std::move(reply));
       });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
     models_->ForEach([](ServedModel& model) { model.engine.directory().Refresh(); });
@@ -209,8 +209,8 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   Submit(model, vouches, std::move(lookup),
          [this, &model, payload = std::move(payload), responder](const Answer& answer) {
            if (answer.status().code() == Code::kOverloaded) security_.identity().NoteOverload();
-           const Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(model, payload, answer); });
-           reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+           Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(model, payload, answer); });
+           responder.Finish(std::move(reply));
          });
 }
 

@@ -27,9 +27,9 @@ Duration ThreadCpuTime() {
 void Serve(const Call& call) {
   const Responder& responder = call.responder;
   const bool crowded = meter.IsCrowded(EventLoop::Current()->turn_began(), ThreadCpuTime);
-  const Result<Bytes> reply = call.reads->Answer(call.payload, responder.waited(), crowded,
-                                                 responder.models(), responder.connection_id());
-  reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
+  Result<Bytes> reply = call.reads->Answer(call.payload, responder.waited(), crowded, responder.models(),
+                                           responder.connection_id());
+  responder.Finish(std::move(reply));
 }
 
 void ServeLargeCallsAfterThisTurn() {

@@ -46,10 +46,6 @@ Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, 
   return type == kScanTable ? Status(Code::kNotFound, admitted.message()) : Status();
 }
 
-void Respond(const Responder& responder, const Result<Bytes>& reply) {
-  reply.ok() ? responder.Send(*reply) : responder.Fail(reply.status());
-}
-
 // A thread of low priority may lose its processor for long while it holds a connection's lock, so the agent
 // must not wait for that. And the request's buffer is reused only if the thread that filled it also frees it.
 ReplyTask ReplyOnThisThread(Bytes request, Responder responder) {
@@ -61,7 +57,7 @@ ReplyTask ReplyOnThisThread(Bytes request, Responder responder) {
       std::make_shared<std::optional<Exchange>>(Exchange{std::move(request), std::move(responder)});
   return [loop = EventLoop::Current(), exchange](Result<Bytes> answer) {
     loop->Post([exchange, answer = std::move(answer)] {
-      if (const auto ended = std::exchange(*exchange, std::nullopt)) Respond(ended->responder, answer);
+      if (const auto ended = std::exchange(*exchange, std::nullopt)) ended->responder.Finish(answer);
     });
   };
 }
@@ -189,7 +185,7 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
       return responder.Send(*view);
     }
     ReplyTask reply = CarriesRows(type) ? ReplyOnThisThread(request, std::move(responder))
-                                        : std::bind_front(Respond, std::move(responder));
+                                        : std::bind_front(&Responder::Finish, std::move(responder));
     agent_loop_.Post([this, type, request = std::move(request), reply = std::move(reply)] {
       agent_.Handle(type, request, reply);
     });
