@@ -38,10 +38,12 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
+| [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | Stands |
+| [publishing-beside-lookups](publishing-beside-lookups.md) | 2027-01-08 | Catalogs are decoded and written below the serving threads' priority. | `src/shard/controller_link.h` | Stands |
 | [one-cache-for-all-readers](one-cache-for-all-readers.md) | 2027-01-07 | Routers learn what is hot, and tell clients. | `src/cache` | Stands |
 | [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/engine/cache_filler.h` | Stands |
-| [tracing-a-cut-over](tracing-a-cut-over.md) | 2027-01-07 | Clients prepare one by one and switch together; catalogs go out in turns. | `src/model/version_news.h`, `src/control/leader.h` | Stands |
-| [cut-over-grace](cut-over-grace.md) | 2027-01-07 | Servers tell of a version before they require it. | `src/model/version_news.h` | Stands, with [other times](tracing-a-cut-over.md) |
+| [tracing-a-cut-over](tracing-a-cut-over.md) | 2027-01-07 | Clients prepare one by one and switch together; catalogs go out in turns. | `src/model/version_news.h`, `src/control/leader.h` | Stands, at [the leader's moment](one-moment-for-a-cut-over.md) |
+| [cut-over-grace](cut-over-grace.md) | 2027-01-07 | Servers tell of a version before they require it. | `src/model/version_news.h` | Stands, with [other times](one-moment-for-a-cut-over.md) |
 | [cut-over-stalls](cut-over-stalls.md) | 2027-01-05 | Catalogs were paced by host. | Gone | Replaced by [turns](tracing-a-cut-over.md) |
 | [hot-cache](hot-cache.md) | 2027-01-05 | Each engine learned its own cache. | Gone | Replaced by [one cache](one-cache-for-all-readers.md) |
 
