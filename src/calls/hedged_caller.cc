@@ -72,11 +72,11 @@ bool HedgedCaller::TakeReport(Call& call) {
   return call.siblings == nullptr || !std::exchange(call.siblings->reported, true);
 }
 
-void HedgedCaller::End(Call& call, const Status& outcome, Time now, Duration excused) {
+void HedgedCaller::End(Call& call, const Status& outcome, Time now, Duration excused, Duration queued) {
   const bool is_last = call.siblings == nullptr || ++call.siblings->answered == call.siblings->calls;
   const Duration allowed = call.deadline - call.started_;
   if (outcome.ok() && is_last && TakeReport(call))
-    throttle_.OnAnswered(std::max<Duration>(now - call.started_ - excused, 0ns), allowed, now);
+    throttle_.OnAnswered(std::max<Duration>(now - call.started_ - excused, 0ns), allowed, now, queued);
   if (outcome.code() == Code::kOverloaded && !IsOverLimit(outcome) && TakeReport(call))
     throttle_.OnRefused(allowed, now);
   outcome.ok() ? Release(call, /*watch=*/false) : Cancel(call);
@@ -286,6 +286,8 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   Call& call = *attempt.call;
   call.waiting_on_ &= ~Bit(attempt.candidate);
   Status status = frame.status();
+  const auto [waited_us, router] = DelaysIn(status, frame.payload);
+  const Duration queued = (waited_us * 1us) + (router.queued_us * 1us) + (router.node_waited_us * 1us);
   if (!status.ok()) call.OnRefused(status, frame.health, id);
   if (status.ok()) status = call.Accept(std::move(frame), id);
   if (!status.ok()) {
@@ -298,7 +300,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   LatencyOf(peer).Add(attempt.bytes, std::min(latency, 2 * late_after));
   peer.health.OnServed(latency, now);
   if (call.has_only_part && now >= believes_parts_until_) return SeekWhole(call, attempt.candidate, now);
-  End(call, status, now, excused);
+  End(call, status, now, excused, queued);
 }
 
 void HedgedCaller::NoteQueue(Peer& peer, const Attempt& attempt, const Frame& reply, Time now) {

@@ -227,8 +227,8 @@ class HedgedCaller {
   void Schedule(Call& call, Time when);
   void Release(Call& call, bool watch);
   static bool TakeReport(Call& call);
-  // `excused` is the part of its time that its size explains.
-  void End(Call& call, const Status& outcome, Time now, Duration excused = 0ns);
+  // Of its time, `excused` is due to its size, and it was `queued` in servers.
+  void End(Call& call, const Status& outcome, Time now, Duration excused = 0ns, Duration queued = 0ns);
   Status WhyUnanswered(const Call& call);
 
   Transport& transport_;

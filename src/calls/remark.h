@@ -9,14 +9,17 @@
 
 namespace sheaf {
 
+inline ReplyDelays DelaysIn(const Status& refusal, ByteSpan reply) {
+  const bool has_header = refusal.ok() && reply.size() >= sizeof(ShardReplyHeader);
+  return has_header ? Load<ShardReplyHeader>(reply.data()).delays() : ReplyDelays();
+}
+
 struct Remark {
   // A router's reason names its own peers, so this keeps a message from growing with the cluster.
   static constexpr size_t kMostQuotedBytes = 400;
 
   static Remark Of(const Status& refusal, ByteSpan reply, Duration latency, Time now) {
-    const bool has_header = refusal.ok() && reply.size() >= sizeof(ShardReplyHeader);
-    return {now, latency, refusal.message().substr(0, kMostQuotedBytes),
-            has_header ? Load<ShardReplyHeader>(reply.data()).delays() : ReplyDelays()};
+    return {now, latency, refusal.message().substr(0, kMostQuotedBytes), DelaysIn(refusal, reply)};
   }
 
   Time at;

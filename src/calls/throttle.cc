@@ -12,6 +12,7 @@ constexpr int kStrikesToEngage = 3;
 constexpr int kMostStrikes = 8;
 constexpr Duration kLeastTimeLate = 400ms;      // beyond what a burst or a stall leaves behind
 constexpr Duration kMostTimePerStrike = 100ms;  // a peer that wakes gives all its late answers at once
+constexpr int kWeightOfGrowth = 3;
 // A quiet reader acts on an answer only at its next lookup. Unpadded, a fleet of them would swing together.
 constexpr Duration kPadding = 30ms;
 // A longer queue gains nothing, and the news of it would come too late to steer by.
@@ -30,13 +31,15 @@ constexpr double kMostError = 0.25;
 constexpr Duration kRecoveryTime = 700ms;
 // Lookups that are slow by nature look like a queue, so without late answers it ends in any case.
 constexpr Duration kLongestHold = 30s;
-constexpr Duration kLevelTime = 3s;
-constexpr int kLevelPerSwing = 10;
+constexpr Duration kFirstHold = 1500ms;  // before a trial
+constexpr int kHoldGrowth = 4;
 
 }  // namespace
 
-void Throttle::OnAnswered(Duration latency, Duration allowed, Time now) {
+void Throttle::OnAnswered(Duration latency, Duration allowed, Time now, Duration queued) {
   if (engaged_) {
+    // No trial is needed while servers' queues explain one answer in three.
+    if (2 * queued > latency) trial_at_ = std::min(now + hold_, trial_at_ + (3 * (now - steered_at_)));
     needed_ += (latency - needed_) / kRecentMemory;
     Steer(latency, allowed, now);
   } else if (strikes_ > 0) {
@@ -56,19 +59,22 @@ bool Throttle::ShowsAQueue(Duration latency, Duration allowed) const {
 
 void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
   if (!engaged_) {
-    const Duration since_last = now - std::exchange(late_at_, now);
-    late_for_ = strikes_ == 0 ? 0ns : late_for_ + std::min(since_last, kMostTimePerStrike);
+    const Duration step = std::min(now - std::exchange(late_at_, now), kMostTimePerStrike);
+    // The queue that a stall leaves only shrinks.
+    const bool runs_away = latency > std::max(std::exchange(latency_, latency), 2 * allowed);
+    late_for_ = strikes_ == 0 ? 0ns : late_for_ + (step * (runs_away ? kWeightOfGrowth : 1));
     strikes_ = std::min(strikes_ + 1, kMostStrikes);
     if (strikes_ < kStrikesToEngage || late_for_ < kLeastTimeLate) return;
     engaged_ = true;
-    strikes_ = 0;
+    hold_ = kFirstHold;
+    trial_at_ = now + hold_;
     window_s_ = Seconds(kPadding + std::min(allowed, kLongestQueue)) / 2;
     steered_at_ = queued_at_ = held_at_ = now;
     recent_ = std::max(latency, std::min(allowed, kLongestQueue));
     needed_ = std::min(latency, allowed);
   }
   needed_ += std::max(std::min(latency, allowed) - needed_, Duration()) / kRecentMemory;
-  late_at_ = level_since_ = now;
+  late_at_ = now;
   allowed_ = allowed;
   Steer(std::max(latency, std::min(allowed, kLongestQueue)), allowed, now);
 }
@@ -81,7 +87,8 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   if (ShowsAQueue(std::min(latency, recent_), allowed)) queued_at_ = now;
   const double target_s = std::clamp(kTargetOverUsual * Seconds(usual_), kTarget * Seconds(allowed),
                                      kHighestTarget * Seconds(allowed));
-  LearnIfLevel(target_s, now);
+  strikes_ = std::clamp(strikes_ + (latency >= allowed ? 1 : -1), 0, kMostStrikes);
+  if (strikes_ >= kStrikesToEngage) PutOffTrial(now);
   const double error = (target_s - Seconds(latency)) / period_s;
   const double periods = std::min(1.0, Seconds(now - std::exchange(steered_at_, now)) / period_s);
   window_s_ *= 1 + (kGain * periods * std::clamp(error, -kMostError, kMostError));
@@ -89,25 +96,23 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   EndIfDue(now);
 }
 
-// A latency that sending ever less does not lower is no queue: the network has become slower.
-void Throttle::LearnIfLevel(double target_s, Time now) {
-  if (Seconds(recent_) <= target_s || std::chrono::abs(recent_ - level_) * kLevelPerSwing > level_) {
-    level_ = recent_;
-    level_since_ = now;
-  } else if (now - level_since_ >= kLevelTime) {
-    usual_ = recent_;
-  }
+// A trial that fails shows that the queue is real, so the next comes later.
+void Throttle::PutOffTrial(Time now) {
+  if (now > trial_at_) hold_ = std::min(kHoldGrowth * hold_, kLongestHold);
+  trial_at_ = now + hold_;
 }
 
 void Throttle::EndIfDue(Time now) {
   engaged_ = now - late_at_ < allowed_ + kLongestHold && now - held_at_ < 2 * kRecoveryTime;
+  if (!engaged_) strikes_ = 0;
 }
 
 bool Throttle::SeesOverload(Time now) const { return engaged_ && now - late_at_ < kLongestQueue; }
 
 bool Throttle::TakeTurn(Time now) {
   // Slight at first, since queues also empty for a moment while the fleet finds its share.
-  const double recovered = std::pow(Seconds(now - queued_at_) / Seconds(kRecoveryTime), 4);
+  const double recovered =
+      std::pow(Seconds(now - std::min(queued_at_, trial_at_)) / Seconds(kRecoveryTime), 4);
   const double share = (window_s_ + (recovered * Seconds(kPadding))) / Seconds(kPadding + latency_);
   EndIfDue(now);
   if (share < 1) held_at_ = now;

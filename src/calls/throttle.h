@@ -13,7 +13,8 @@ namespace sheaf {
 // It begins when most lookups are answered too late, and that goes on for longer than a burst or a stall
 // explains. Silence is no such sign, so a dead shard never starts it. The share is then a window over the
 // latency, as TCP's rate is: it falls at once when queues grow, while the window moves slowly until they
-// leave time to spare. It ends once it has let everything through for a while.
+// leave time to spare. A full link and a slow network look alike, so if no server owns to the queue, the
+// share is raised on trial. It ends once it has let everything through for a while.
 class Throttle {
  public:
   // A lookup with far more time than the last late one had, and than replies or else whole lookups have
@@ -26,8 +27,9 @@ class Throttle {
   // Whether it has begun, and answers are still coming too late.
   bool SeesOverload(Time now) const;
 
-  // One of these for each batch that was answered. It had the time `allowed`.
-  void OnAnswered(Duration latency, Duration allowed, Time now);
+  // One of these for each batch that was answered. It had the time `allowed`, and servers say that it was
+  // `queued` for so long.
+  void OnAnswered(Duration latency, Duration allowed, Time now, Duration queued = 0ns);
   void OnTooLate(Duration latency, Duration allowed, Time now);
   // For overload. That comes quickly, so it says nothing new of the latency.
   void OnRefused(Duration allowed, Time now) { OnTooLate(engaged_ ? latency_ : 0ns, allowed, now); }
@@ -39,7 +41,7 @@ class Throttle {
 
   bool ShowsAQueue(Duration latency, Duration allowed) const;
   bool TakeTurn(Time now);
-  void LearnIfLevel(double target_s, Time now);
+  void PutOffTrial(Time now);
   void EndIfDue(Time now);
   void Steer(Duration latency, Duration allowed, Time now);
 
@@ -55,8 +57,8 @@ class Throttle {
   double credit_ = 0;
   Time late_at_;
   Duration allowed_{};  // then
-  Duration level_{};    // `recent_` has been close to this, and above the target, since `level_since_`
-  Time level_since_;
+  Time trial_at_;
+  Duration hold_{};  // from the last run of late answers until then
   Time steered_at_;
   Time held_at_;    // when the share was last less than all
   Time queued_at_;  // when an answer last showed a queue

@@ -95,6 +95,29 @@ TEST(Throttle, ANewReaderOnASlowNetworkStopsHoldingBackAfterAnOverload) {
   EXPECT_EQ(refused_of(3000, 8), 0);
 }
 
+// Lookups took 1 ms of their 30 at first. They now take about 18, unevenly, and one in ten is late.
+TEST(Throttle, ItEndsOnASlowAndUnevenNetworkButNotWhileServersReportQueues) {
+  for (const bool in_servers : {false, true}) {
+    Throttle throttle;
+    Time now = Time() + 1h;
+    for (int i = 0; i < 500; ++i) throttle.OnAnswered(1ms, 30ms, now += 2ms);
+    for (int i = 0; i < 50; ++i) throttle.OnTooLate(50ms, 30ms, now += 20ms);
+    int sent = 0;
+    const auto held_back_of = [&](int lookups) {
+      const int before = sent;
+      for (int i = 0; i < lookups; ++i) {
+        if (!throttle.Admits(30ms, now += 20ms)) continue;
+        const Duration latency = 14ms + (++sent % 9 * 1ms);
+        sent % 10 == 0 ? throttle.OnTooLate(40ms, 30ms, now)
+                       : throttle.OnAnswered(latency, 30ms, now, in_servers ? latency - 1ms : 0ms);
+      }
+      return lookups - (sent - before);
+    };
+    EXPECT_GT(held_back_of(200), 0);
+    EXPECT_EQ(held_back_of(500) > 0, in_servers);
+  }
+}
+
 // Lookups still take 5 ms afterwards, where they took 1 ms before.
 TEST(Throttle, AStallLongAfterAnOverloadHoldsNothingBack) {
   Throttle throttle;
