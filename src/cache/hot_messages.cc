@@ -1,7 +1,9 @@
 #include "cache/hot_messages.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "base/random.h"
 #include "sheaf/lookup.h"
 
 namespace sheaf {
@@ -30,6 +32,28 @@ Status LookupSample::Validate() const {
   }
   const bool fits = asked <= kMaxRequestIds && kept <= kUsualMostIds + tables.size();
   return fits && kept == ids.size() ? Status() : malformed;
+}
+
+void LookupSample::DropRepeats() {
+  static const uint64_t kSecret = RandomSeed();
+  std::vector<uint32_t> places;  // by hash: 1 more than the place of an ID that stays
+  size_t next = 0;
+  uint32_t end = 0;
+  for (uint32_t& length : lengths) {
+    const size_t count = Kept(length);
+    const uint32_t first = end;
+    places.assign(std::bit_ceil(4 * count), 0);
+    for (const uint64_t id : std::span(ids).subspan(std::exchange(next, next + count), count)) {
+      size_t slot = Mix(id ^ kSecret) & (places.size() - 1);
+      while (places[slot] != 0 && ids[places[slot] - 1] != id) slot = (slot + 1) & (places.size() - 1);
+      if (places[slot] != 0) continue;
+      ids[end] = id;
+      places[slot] = ++end;
+    }
+    length = end - first;
+  }
+  ids.resize(end);
+  stride = 1;
 }
 
 }  // namespace sheaf

@@ -27,6 +27,8 @@ struct LookupSample {
   static LookupSample Of(std::vector<std::string> tables, std::vector<uint32_t> lengths,
                          std::span<const uint64_t> ids);
   Status Validate() const;
+  // Leaves each of a feature's kept IDs once, as if only those had been asked for. It must be valid.
+  void DropRepeats();
 
   // Calls `visit` with each feature's table and kept IDs.
   template <class Visit>

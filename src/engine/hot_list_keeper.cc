@@ -42,7 +42,8 @@ Duration HotListKeeper::TimeFor(const LookupSample& sample) const {
 void HotListKeeper::Observe(std::vector<LookupSample> samples) {
   size_t ids = 0;
   const HotListPtr before = surges_;
-  for (const LookupSample& sample : samples) {
+  for (LookupSample& sample : samples) {
+    sample.DropRepeats();  // a lookup fetches a row once, so they make it no hotter
     ids += sample.ids.size() + kOverheadIds;
     if (std::optional<HotList> surges = detector_.Observe(sample)) surges_ = Stamp(*std::move(surges));
   }
