@@ -16,10 +16,10 @@ constexpr size_t kMostThreadBytes = size_t{12} << 20;
 constexpr size_t kBytesPerShrink = 3;
 constexpr size_t kBytesPerGrowth = 10;
 constexpr size_t kNearlyIdleBytes = size_t{1} << 20;
-// What a lookup counts for. A large one has only some of its calls out at a time.
+// What a lookup counts for. A large one has only some of its calls out at a time, and never fills a thread.
 constexpr size_t kBytesPerLookup = size_t{4} << 10;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
-constexpr size_t kMostLookupBytes = size_t{8} << 20;
+constexpr size_t kMostLookupBytes = size_t{5} << 20;
 constexpr size_t kMostWaitingBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
 // Each pass sorts the whole queue, and the longer that lookups wait, the longer it is.
 constexpr Duration kLeastShedInterval = 500us;

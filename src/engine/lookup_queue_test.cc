@@ -114,6 +114,19 @@ TEST_F(LookupQueueTest, AFewLookupsBehindBusyThreadsAreNotRefused) {
   EXPECT_TRUE(queue_.empty());
 }
 
+TEST_F(LookupQueueTest, OneLargeLookupGetsNoOtherRefusedEvenIfSuchOnesAreAlwaysLate) {
+  queue_ = LookupQueue(1);
+  for (int i = 0; i < 10; ++i, now_ += 100ms) {
+    queue_.Add(PendingLookup({.ids = ids_, .deadline = 12ms}, now_, nullptr), size_t{20} << 20);
+    const size_t large = BytesOf(queue_.Decide(now_).dispatches.at(0));
+    now_ += 2ms;
+    const LookupQueue::Decisions small = Offer();
+    ASSERT_EQ(small.dispatches.size(), 1) << i;
+    Finish(small.dispatches[0]);
+    queue_.Release(0, large, large);
+  }
+}
+
 TEST_F(LookupQueueTest, ABacklogGoesToTheFirstThreadThatHasRoom) {
   std::vector<LookupQueue::Dispatch> running;
   for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s).dispatches, std::back_inserter(running));
