@@ -59,23 +59,26 @@ class Joiner {
  public:
   explicit Joiner(std::span<const ByteSpan> pieces) : pieces_(pieces) {}
 
-  // So many must be left. They last until the next call.
-  ByteSpan Next(size_t size) {
-    ByteSpan part = NextPart(size);
-    if (part.size() == size) return part;
-    joined_ = Buffer(size);
-    for (size_t filled = 0;; part = NextPart(size - filled)) {
-      std::memcpy(joined_.data() + filled, part.data(), part.size());
-      if (filled += part.size(); filled == size) return joined_.span();
+  // The next `most` bytes, which must be left, or some full records of them. They last until the next call.
+  ByteSpan Next(size_t most) {
+    if (Run() >= most) return Take(most);
+    if (Run() >= kRecordBytes) return Take(Run() / kRecordBytes * kRecordBytes);
+    joined_ = Buffer(std::min(most, kRecordBytes));
+    for (std::span<std::byte> room = joined_.span(); !room.empty();) {
+      const ByteSpan part = Take(std::min(room.size(), Run()));
+      std::memcpy(room.data(), part.data(), part.size());
+      room = room.subspan(part.size());
     }
+    return joined_.span();
   }
 
  private:
-  ByteSpan NextPart(size_t most) {
+  // How many of the next bytes lie together.
+  size_t Run() {
     for (; rest_.empty(); pieces_ = pieces_.subspan(1)) rest_ = pieces_.front();
-    const size_t size = std::min(most, rest_.size());
-    return std::exchange(rest_, rest_.subspan(size)).first(size);
+    return rest_.size();
   }
+  ByteSpan Take(size_t size) { return std::exchange(rest_, rest_.subspan(size)).first(size); }
 
   std::span<const ByteSpan> pieces_;
   ByteSpan rest_;  // of the piece before those
@@ -263,8 +266,8 @@ Status TlsStream::Write(std::span<const ByteSpan> pieces, const Outlet& outlet) 
     output_.Resize(before);
   }
   for (Joiner joiner(pieces); total > 0;) {
-    // The short record comes first, so that the one which is not copied is full.
-    const ByteSpan text = joiner.Next(((total - 1) % kRecordBytes) + 1);
+    // The last record is a full one, since it is not copied.
+    const ByteSpan text = joiner.Next(total > kRecordBytes ? total - kRecordBytes : total);
     total -= text.size();
     if (total == 0 && outlet) outlet_ = &outlet;
     size_t written = 0;
