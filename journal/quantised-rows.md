@@ -40,6 +40,10 @@ add, fuse). With four vector units, a row of 128 cannot take less than 8 or 10 c
 
 The first two are tested with PyTorch itself. TorchRec could not be installed, so its layouts were read in its source and FBGEMM's, and the tests imitate them.
 
+The first version stopped suspecting a table's neighbours of being its scales once it had a row-wise type. Bare codes beside their scales were then refused with advice
+that named `int8_rowwise`, and following it published garbage. Now only a type that the files state lifts the suspicion.
+Quantised tensors in a distributed checkpoint are refused: PyTorch 2.10 could not save 4-bit ones there, and loaded 8-bit ones with other values.
+
 Checking that scales look like scales was rejected: any four bytes of codes may pass for one, and rows are otherwise opaque.
 
 An export states its type in a safetensors note. As `.npy` it would have come back as `uint8` unless the operator remembered a flag. The note's name speaks of

@@ -61,7 +61,7 @@ class Suspicion {
   // If it could belong to the table, a sentence that says as what, and how to have it read.
   std::optional<std::string> About(const Bystander& other) const {
     const bool quantised =
-        table_.shape.dim > 0 && ElementBytes(table_.shape.type) == 1 && !IsRowwise(table_.shape.type);
+        table_.shape.dim > 0 && ElementBytes(table_.shape.type) == 1 && !chosen_.has_scales;
     const bool incomplete = table_.numbered || delta_;
     const std::string& source = chosen_.source;
     if (other.own_name.starts_with(ids_) || other.own_name.starts_with(deleted_))
@@ -79,9 +79,9 @@ class Suspicion {
     const auto says = [&](std::string_view role, std::string_view advice) {
       return Cat(other.place, " may hold ", role, " of table '", table_.name, "'; ", advice);
     };
-    std::string scales = says("the scales",
-                              "pooling would add up the unscaled values, so publish floats, or packed rows "
-                              "of int8_rowwise or int4_rowwise");
+    std::string scales =
+        says("the scales",
+             "pooling would leave them out, so apply them and publish floats, or pack them into the rows");
     if (SpeaksOfScales(rest) && (named || quantised)) return scales;
     if (incomplete && CouldListIds(other, rest, inside)) {
       const std::string_view list = table_.numbered ? "ids" : "deleted";

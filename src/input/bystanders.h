@@ -23,6 +23,7 @@ struct ChosenTable {
   std::string source;            // Its name in the files.
   std::filesystem::path folder;  // Its own, if it has one.
   std::set<uint64_t> lengths;    // The row counts of the table and of its parts.
+  bool has_scales = false;       // Its files show that, and not only the caller.
 };
 
 // Something that is not read.

@@ -96,6 +96,8 @@ class MetadataReader {
     ArrayFile array{
         .path = path_, .tensor = name, .layout = {.scalar = TorchScalar(dtype.text), .shape = *shape}};
     SHEAF_TRY(array.layout.DataBytes());
+    if (dtype.text.starts_with("quint") || dtype.text.starts_with("qint"))
+      array.objection = "is a quantised tensor, which Sheaf reads only from a file of torch.save";
     std::vector<ArrayPiece>& pieces = array.pieces.emplace();
     if (shape->empty() || shape->size() > 2) return array;
 

@@ -92,6 +92,10 @@ std::optional<PickledTensor> InsideUInt4Tensor(const Pickled& value) {
   return std::nullopt;
 }
 
+bool IsTensor(const Pickled& value) {
+  return AsTensor(value) || IsQuantised(value) || InsideUInt4Tensor(value);
+}
+
 // A DTensor or a ShardedTensor.
 bool IsSharded(const Pickled& value) {
   const auto is_distributed = [](const Pickled* name) { return IsNameIn(*name, "torch.distributed."); };
@@ -170,7 +174,7 @@ class TorchArchive {
     SHEAF_ASSIGN(const std::string bytes, ReadEntry("data.pkl"));
     SHEAF_ASSIGN(const Pickle pickle, Pickle::Parse(bytes));
     const Pickled& root = pickle.root();
-    const bool has_keys = root.kind != Kind::kList && !AsTensor(root) && ContentsOf(root, 0).tensor;
+    const bool has_keys = root.kind != Kind::kList && !IsTensor(root) && ContentsOf(root, 0).tensor;
     SHEAF_TRY(Add(has_keys ? "" : name, root, 0));
     return std::move(arrays_);
   }
@@ -211,8 +215,7 @@ class TorchArchive {
 
   Contents ContentsOf(const Pickled& value, int depth) {
     // What is too deep to tell is left for Add to refuse.
-    if (AsTensor(value) || IsQuantised(value) || InsideUInt4Tensor(value) || IsSharded(value) ||
-        depth > kMaxDepth || ++steps_ > kMaxSteps)
+    if (IsTensor(value) || IsSharded(value) || depth > kMaxDepth || ++steps_ > kMaxSteps)
       return {.tensor = true};
     if (IsPlain(value)) return {.opaque = SaysMoreThanItself("", value), .values = 1};
     const auto [known, is_new] = contents_.emplace(&value, Contents());

@@ -344,6 +344,27 @@ Status CheckScalesHaveIds(const std::vector<InputTable>& tables) {
   return {};
 }
 
+bool ShowsItsScales(const FoundTable& table) {
+  return std::ranges::all_of(table.parts, [](const PartFiles& part) {
+    return !part.vectors || part.vectors->stated_type || part.vectors->scaling;
+  });
+}
+
+// Bare codes that were declared to be packed rows would lose their last bytes to a scale and a bias.
+Status CheckPackedRowsHaveNoOtherScales(const std::vector<InputTable>& tables, const PartsByTable& found) {
+  for (const InputTable& table : tables) {
+    if (!IsRowwise(table.shape.type) || ShowsItsScales(found.at(table.name))) continue;
+    for (const InputTable& other : tables) {
+      if (&other == &table || other.rows != table.rows) continue;
+      if (!other.name.starts_with(table.name + ".") && !SpeaksOfScales(WordsOf(other.name))) continue;
+      return Error(Code::kInvalidArgument, other.origin, " may hold the scales of table '", table.name,
+                   "', though rows of ", ElementTypeName(table.shape.type),
+                   " must have their own; if they do, rename it");
+    }
+  }
+  return {};
+}
+
 template <class Visit>
 void ForEachArray(const FoundTable& table, Visit visit) {
   for (const PartFiles& part : table.parts) {
@@ -386,7 +407,7 @@ Status CheckBystanders(const fs::path& path, const Bystanders& bystanders, const
   std::set<std::string> read;
   for (const InputTable& table : input.tables) {
     const auto& [source, folder, parts] = found.at(table.name);
-    chosen.push_back({&table, source, folder, {table.rows}});
+    chosen.push_back({&table, source, folder, {table.rows}, ShowsItsScales(found.at(table.name))});
     for (const PartFiles& part : parts) {
       if (part.vectors) chosen.back().lengths.insert(part.vectors->layout.rows());
     }
@@ -459,6 +480,7 @@ Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& opti
   }
   SHEAF_TRY(CheckBystanders(path, bystanders, found, input));
   SHEAF_TRY(CheckDeclarations(input.tables, options));
+  SHEAF_TRY(CheckPackedRowsHaveNoOtherScales(input.tables, found));
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
   input.meta = finder.meta();
   ForEachArray(found, [&](const ArrayFile& array) { input.is_export |= array.exported; });

@@ -326,3 +326,27 @@ def test_other_layouts_of_torchrec_are_refused(
     )
     with pytest.raises(sheaf.InvalidArgumentError, match=reason):
         sheaf.publish_files(cluster, tmp_path, tables=["ad"], dtype="int4_rowwise")
+
+
+@pytest.mark.parametrize("tables", [[], ["ad"]])
+@pytest.mark.parametrize("scales", ["scales", "ad.step", "ad.weight_qscaleshift"])
+def test_a_declaration_does_not_make_packed_rows_of_codes_whose_scales_lie_beside_them(
+    cluster: Cluster, tmp_path: Path, tables: list[str], scales: str
+) -> None:
+    torch.save(
+        {"ad.weight": torch.ones(5, 16, dtype=torch.uint8), "ad.ids": torch.arange(5), scales: floats(5, 1)},
+        tmp_path / "model.pt",
+    )
+    with pytest.raises(sheaf.InvalidArgumentError, match="may hold the scales of table 'ad'"):
+        sheaf.publish_files(cluster, tmp_path, tables=tables, dtype="int8_rowwise", dry_run=True)
+
+
+def test_a_quantised_tensor_may_be_saved_bare_but_not_in_pieces(cluster: Cluster, tmp_path: Path) -> None:
+    tensor = by_channel(6, 0, torch.float32, torch.quint8)
+    torch.save(tensor, tmp_path / "bare.pt")
+    sheaf.publish_files(cluster, tmp_path)
+    with sheaf.Client(cluster) as client:
+        assert read(client, "bare").dequantized("bare")[:4].tolist() == tensor.dequantize().tolist()
+    save_distributed({"ad.weight": tensor}, tmp_path / "pieces")
+    with pytest.raises(sheaf.InvalidArgumentError, match="is a quantised tensor"):
+        sheaf.publish_files(cluster, tmp_path / "pieces")
