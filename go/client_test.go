@@ -212,6 +212,12 @@ func TestAContextEndsEveryWaitAndNothingIsWrittenLater(t *testing.T) {
 	equal(t, output, room())
 }
 
+func TestAContextMayOutlastTheLongestLookup(t *testing.T) {
+	ctx, cancel := context.WithTimeout(context.Background(), 48*time.Hour)
+	defer cancel()
+	is(t, failure(connect(t).Lookup(ctx, one, room())), nil)
+}
+
 func TestAtTheDeadlineALookupFailsOrIsPartial(t *testing.T) {
 	client := connect(t)
 	pause(t)

@@ -77,8 +77,8 @@ type Output struct {
 	Vectors []float32 // Dim floats for each bag of the pooled ones
 }
 
-// Lookup gives every ID its row from one version, or fails. Its deadline is that of ctx, or 100 ms if that has
-// none. Give the one that you really have: batching, hedging and early refusal all scale with it.
+// Lookup gives every ID its row from one version, or fails. Its deadline is that of ctx, up to an hour, or
+// 100 ms if that has none. Give the one that you really have: batching, hedging and early refusal scale with it.
 func (r *Reader) Lookup(ctx context.Context, request Request, output Output) (*Result, error) {
 	deadline, err := timeLeft(ctx, time.Microsecond)
 	if err != nil {
@@ -95,7 +95,7 @@ func (r *Reader) Lookup(ctx context.Context, request Request, output Output) (*R
 	if call == nil || canceller == nil {
 		return nil, outOfMemory()
 	}
-	call.request.deadline_us = C.uint64_t(deadline)
+	call.request.deadline_us = C.uint64_t(min(deadline, time.Hour.Microseconds()))
 	call.request.min_version = C.uint64_t(request.MinVersion)
 	call.request.allow_partial = C.bool(request.AllowPartial)
 	call.request.canceller = canceller
