@@ -1,6 +1,6 @@
 // Package sheaf looks up embedding vectors in a Sheaf cluster, through its C library.
 //
-// Share one [Client] between all goroutines. A lookup that waits holds no thread.
+// Share one [Client] between all goroutines. However many lookups wait, they hold few threads.
 package sheaf
 
 // #cgo pkg-config: sheaf
@@ -15,6 +15,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"runtime"
 	"runtime/cgo"
 	"sync"
 	"sync/atomic"
@@ -43,12 +44,15 @@ type Reader struct {
 }
 
 type connection struct {
-	closed atomic.Bool
+	open    context.Context // ends as Close begins
+	endOpen context.CancelFunc
+
 	inUse  sync.RWMutex // guards handle
 	handle *C.sheaf_client
 	floor  atomic.Uint64 // follows the library's, and outlives it
 
-	describing chan struct{} // one element for each description under way
+	maxBlocking int64
+	describing  chan struct{} // one element for each description under way
 
 	// The library writes each finished lookup's ticket here. Calling into Go would make its thread wait for
 	// the scheduler and the collector, with every other lookup behind it.
@@ -84,17 +88,11 @@ func Connect(ctx context.Context, cluster string, options Options) (*Client, err
 		defer C.free(unsafe.Pointer(asked.model))
 	}
 
-	cancelled := make(chan struct{})
-	stop := context.AfterFunc(ctx, func() {
-		cancel(ctx, asked.canceller)
-		close(cancelled)
-	})
+	unwatch := watch(ctx, asked.canceller)
 	var handle *C.sheaf_client
 	var failure C.sheaf_error
 	code := C.sheaf_connect(&asked, &handle, &failure)
-	if !stop() {
-		<-cancelled
-	}
+	unwatch()
 	if code == C.SHEAF_CANCELLED && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -109,11 +107,13 @@ func Connect(ctx context.Context, cluster string, options Options) (*Client, err
 	}
 	go wakeLookups(tickets)
 	opened := &connection{
-		handle:     handle,
-		describing: make(chan struct{}, maxDescriptions),
-		finished:   finished,
-		finishedFD: C.int(finished.Fd()),
+		handle:      handle,
+		maxBlocking: int64(runtime.GOMAXPROCS(0) / 4),
+		describing:  make(chan struct{}, maxDescriptions),
+		finished:    finished,
+		finishedFD:  C.int(finished.Fd()),
 	}
+	opened.open, opened.endOpen = context.WithCancel(context.Background())
 	opened.floor.Store(options.MinVersion)
 	return &Client{Reader{connection: opened}}, nil
 }
@@ -139,11 +139,20 @@ func timeLeft(ctx context.Context, unit time.Duration) (int64, error) {
 	return int64(max(time.Until(deadline), 0)/unit) + 1, ctx.Err()
 }
 
-// cancel passes on the end of ctx. At a deadline the library ends the call by itself, with a partial answer or
-// the name of the late server.
-func cancel(ctx context.Context, canceller *C.sheaf_canceller) {
-	if ctx.Err() != context.DeadlineExceeded {
-		C.sheaf_cancel(canceller)
+// watch passes on the end of ctx, until unwatch has returned. At a deadline the library ends the call by itself,
+// with a partial answer or the name of the late server.
+func watch(ctx context.Context, canceller *C.sheaf_canceller) (unwatch func()) {
+	ended := make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		if ctx.Err() != context.DeadlineExceeded {
+			C.sheaf_cancel(canceller)
+		}
+		close(ended)
+	})
+	return func() {
+		if !stop() {
+			<-ended
+		}
 	}
 }
 
@@ -151,7 +160,7 @@ func cancel(ctx context.Context, canceller *C.sheaf_canceller) {
 // that are under way. It may be called again, and its error is always nil.
 func (c *Client) Close() error {
 	own := c.connection
-	own.closed.Store(true)
+	own.endOpen()
 	own.inUse.Lock()
 	defer own.inUse.Unlock()
 	if own.handle != nil {
@@ -177,7 +186,7 @@ func (c *connection) raiseFloor(version uint64) {
 // use keeps the client open while call runs.
 func (r *Reader) use(call func(*C.sheaf_client)) error {
 	own := r.connection
-	if own.closed.Load() { // without waiting behind Close
+	if own.open.Err() != nil { // without waiting behind Close
 		return ErrClosed
 	}
 	own.inUse.RLock()

@@ -229,7 +229,7 @@ func TestAtTheDeadlineALookupFailsOrIsPartial(t *testing.T) {
 		[]any{false, true, sheaf.Unavailable})
 }
 
-func TestWaitingLookupsHoldNoThreadsAndCloseEndsThem(t *testing.T) {
+func TestWaitingLookupsHoldFewThreadsAndCloseEndsThem(t *testing.T) {
 	client := connect(t)
 	pause(t)
 	var started sync.WaitGroup

@@ -37,6 +37,7 @@ import (
 	"context"
 	"runtime"
 	"runtime/cgo"
+	"sync/atomic"
 	"time"
 	"unsafe"
 )
@@ -121,26 +122,47 @@ func (r *Reader) Lookup(ctx context.Context, request Request, output Output) (*R
 	return resultOf(call, request.Features, output, statuses, bagStatuses), nil
 }
 
+// Of all clients, since they share the scheduler.
+var lookupsInFlight atomic.Int64
+
 // run returns once the library has finished with the call and its buffers, whatever becomes of ctx.
+//
+// Waiting in C is quickest, but holds a thread, and a processor until the scheduler takes that back. So it is
+// done only while few lookups are in flight (journal/java-and-go.md).
 func (r *Reader) run(ctx context.Context, call *C.lookup) error {
-	defer runtime.KeepAlive(r.connection) // The collector would close its pipe.
-	done := make(chan struct{})
-	ticket := cgo.NewHandle(done)
-	defer ticket.Delete()
-	call.ticket, call.finished = C.uint64_t(ticket), r.connection.finishedFD
-	if err := r.use(func(handle *C.sheaf_client) { C.start(handle, call) }); err != nil {
-		return err
+	defer watch(ctx, call.request.canceller)()
+	wait := r.park
+	if lookupsInFlight.Add(1) <= r.connection.maxBlocking {
+		wait = r.block
 	}
-	select {
-	case <-done:
-	case <-ctx.Done():
-		cancel(ctx, call.request.canceller)
-		<-done
+	defer lookupsInFlight.Add(-1)
+	if err := wait(call); err != nil {
+		return err
 	}
 	if call.error.code == C.SHEAF_CANCELLED {
 		return cmp.Or(ctx.Err(), ErrClosed)
 	}
 	return errorOf(&call.error)
+}
+
+func (r *Reader) block(call *C.lookup) error {
+	defer watch(r.connection.open, call.request.canceller)()
+	return r.use(func(handle *C.sheaf_client) {
+		C.sheaf_lookup(handle, &call.request, &call.output, &call.outcome, &call.error)
+	})
+}
+
+func (r *Reader) park(call *C.lookup) error {
+	defer runtime.KeepAlive(r.connection) // The collector would close its pipe.
+	done := make(chan struct{})
+	ticket := cgo.NewHandle(done)
+	defer ticket.Delete()
+	call.ticket, call.finished = C.uint64_t(ticket), r.connection.finishedFD
+	err := r.use(func(handle *C.sheaf_client) { C.start(handle, call) })
+	if err == nil {
+		<-done
+	}
+	return err
 }
 
 type requestSize struct {

@@ -58,5 +58,6 @@ def test_java(environment: dict[str, str], tmp_path: Path) -> None:
 
 
 def test_go(environment: dict[str, str]) -> None:
+    """With 2 processors every lookup parks, and with 8 a few wait in C."""
     checked = environment | {"GOEXPERIMENT": "cgocheck2"}
-    assert "--- PASS" in go(ROOT / "go", "test", "-v", "-race", "-count=1", env=checked)
+    assert "--- PASS" in go(ROOT / "go", "test", "-v", "-race", "-count=1", "-cpu=2,8", env=checked)
