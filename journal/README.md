@@ -121,6 +121,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-good-guest](a-good-guest.md) | 2027-01-07 | The library survives `fork()`, `exit()` and a full heap. | `src/client`, `src/base/fork_gate.h` | Stands |
 | [torch-operator](torch-operator.md) | 2027-01-08 | The operator uses PyTorch's C interface, and each lookup depends on a write. | `src/pytorch` | Stands |
 | [python-results](python-results.md) | 2027-01-05 | The client's threads never take the GIL. | `python` | Stands, but replies [are copied](one-read-call.md) |
+| [java-and-go](java-and-go.md) | 2027-01-08 | The library's threads enter neither runtime, and a Go lookup waits in C only while few do. | `java`, `go` | Stands |
 | [reading-trainer-files](reading-trainer-files.md) | 2027-01-05 | A list of suspect names decided what to refuse. | Gone | Replaced by [the input rule](input-rule.md) |
 
 ## Tests and the benchmark
