@@ -41,7 +41,9 @@ under load every lookup would wait for the next reader to be scheduled.
 Descriptions cannot be cancelled, so a context only abandons them. A thousand of those left 928 threads, until they were bounded.
 
 **PyTorch's gap stays.** Of 3.5 µs for each table, 2.0 are `Tensor.numpy()` and `from_numpy()`. `tensors()` removes Sheaf's part.
-The operator makes two tensors for each feature, since its results may share no memory; it was not profiled.
+The operator makes two tensors for each feature, since its results may share no memory. A profile of its calling thread, at -O1, is flat:
+26% in libc, mostly `malloc`, 20% in PyTorch, 18% in Python, 8% widening, and 7% saving the floating-point environment. Only fewer
+tensors would close the gap, and that changes its schema.
 
 ## Safety
 
