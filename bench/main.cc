@@ -32,7 +32,8 @@ void AddGenerateCommand(Command& parent) {
       .Option("--seeded", &flags.seeded, "Write no rows or requests: whoever needs them works them out")
       .OnRun([&flags] {
         SHEAF_TRY(Generate(flags, flags.dir));
-        std::cout << flags.name << ", seed " << flags.seed << ": " << Shape::Of(flags)->Describe() << '\n';
+        std::cout << flags.name << ", seed " << flags.seed << ": "
+                  << Shape::Of(flags)->Describe(*ParseElementType(flags.dtype)) << '\n';
         return Status();
       });
 }

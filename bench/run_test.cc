@@ -88,6 +88,20 @@ TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
   EXPECT_THAT(merged.out, AllOf(HasSubstr(R"("passed": false)"), HasSubstr("wrong_bytes")));
 }
 
+TEST_F(RunTest, AQuantisedWorkloadIsPublishedAsSuch) {
+  ASSERT_EQ(
+      Program("sheaf", {"cluster", "up", "--dir", cluster_, "--shards", "2", "--replicas", "1"}).exit_code,
+      0);
+  const std::string dir = files_.path() / "quantised";
+  ASSERT_EQ(Program("sheaf-bench", {"generate", "flat", dir, "--scale", "0.001", "--dtype", "int4_rowwise"})
+                .exit_code,
+            0);
+  const ProgramOutput loaded = Program("sheaf-bench", {"load", dir, "--cluster", cluster_});
+  ASSERT_EQ(loaded.exit_code, 0) << loaded.err;
+  EXPECT_NE(Program("sheaf", {"versions", "--cluster", cluster_}).out.find("int4_rowwise"),
+            std::string::npos);
+}
+
 TEST_F(RunTest, SeveralWritersPublishASeededWorkloadThroughDeltasAndARollback) {
   ASSERT_EQ(
       Program("sheaf", {"cluster", "up", "--dir", cluster_, "--shards", "2", "--replicas", "1"}).exit_code,

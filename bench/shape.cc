@@ -15,7 +15,6 @@ constexpr std::array<std::string_view, 6> kNames = {"kestrel", "flat", "storm", 
 constexpr double kLargestScale = 500;
 constexpr uint32_t kFewestRows = 40;
 constexpr uint32_t kUsualDim = 32;
-constexpr double kBytesPerValue = 2;
 constexpr std::array<uint32_t, 8> kDims = {8, 16, 32, 64, 96, 128, 192, 256};
 constexpr std::array<uint64_t, 4> kStormStrides = {1, 60, 1, uint64_t{1} << 32};
 constexpr double kStormRepeatShare = 0.05;
@@ -72,10 +71,10 @@ Shape FixedShape(const Recipe& recipe) {
   return shape;
 }
 
-double AnswerBytes(const Shape& shape) {
+double AnswerBytes(const Shape& shape, ElementType type = ElementType::kFloat16) {
   double bytes = 0;
   for (const Shape::Table& table : shape.tables)
-    bytes += kBytesPerValue * table.dim * table.load.ids_per_request;
+    bytes += static_cast<double>(TableShape{table.dim, type}.row_bytes()) * table.load.ids_per_request;
   return bytes;
 }
 
@@ -155,7 +154,7 @@ uint32_t Shape::ids() const {
   return ids;
 }
 
-std::string Shape::Describe() const {
+std::string Shape::Describe(ElementType type) const {
   constexpr std::array kSizes = {"even requests", "small and large requests",
                                  "a long tail of large requests"};
   constexpr std::array kHotSets = {"is steady", "drifts", "jumps", "drifts and jumps", "has storms"};
@@ -167,7 +166,7 @@ std::string Shape::Describe() const {
   return Cat(
       tables.size(), " tables of ", range([](const Table& table) { return table.load.rows; }), " rows and ",
       range([](const Table& table) { return table.dim; }), " values; ", ids(), " IDs and ",
-      std::lround(AnswerBytes(*this) / 1000), " KB a request; ",
+      std::lround(AnswerBytes(*this, type) / 1000), " KB a request; ",
       popularity == Popularity::kPowerLaw ? Cat("exponent ", std::round(exponent * 100) / 100, "; ") : "",
       stride == 0   ? "random IDs"
       : stride == 1 ? "dense IDs"

@@ -36,7 +36,7 @@ struct Shape {
   // In a request of the usual size.
   uint32_t ids() const;
   // One line.
-  std::string Describe() const;
+  std::string Describe(ElementType type = ElementType::kFloat16) const;
 
   std::vector<Table> tables;
   Popularity popularity = Popularity::kPowerLaw;

@@ -195,7 +195,7 @@ Result<Published> SheafCluster::Publish(const Workload& workload, size_t version
     // NumPy has no name for these types, so the files cannot declare them.
     if ((table.shape.type == ElementType::kBfloat16 || IsRowwise(table.shape.type)) &&
         std::filesystem::exists(dir / table.name / "vectors.npy")) {
-      arguments.insert(arguments.end(), {"--dtype", table.name + "=bfloat16"});
+      arguments.insert(arguments.end(), {"--dtype", Cat(table.name, "=", ElementTypeName(table.shape.type))});
     }
   }
   if (version == 0 && spec.lanes) arguments.insert(arguments.end(), {"--lanes", Cat(*spec.lanes)});
