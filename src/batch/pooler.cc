@@ -5,6 +5,8 @@
 #include <cstring>
 #include <numeric>
 
+#include "base/bytes.h"
+#include "base/cpu.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -12,75 +14,101 @@ namespace {
 
 using lanes::Isa;
 
-// Some rows of one bag.
-struct Stretch {
-  std::span<const std::byte* const> rows;
-  const RowStatus* statuses;
-  const float* weights;  // or null
-  size_t dim;
-  bool starts_bag;
-  float* sum;
-  // What AddBlock() saw.
-  uint32_t absent = 0;
-  bool unavailable = false;
-};
-
-// Adds up `kVectors * kLanes` columns, in registers.
-template <Isa kIsa, ElementType kType, bool kWeighted, size_t kLanes, size_t kVectors>
-[[gnu::always_inline]] inline void AddBlock(Stretch& stretch, size_t first) {
-  using Floats = lanes::Vector<float, kLanes>;
-  float* const out = stretch.sum + first;
-  Floats totals[kVectors];  // NOLINT(*-c-arrays): keeps the attribute
+template <Isa kIsa, ElementType kType, size_t kLanes, size_t kVectors>
+[[gnu::always_inline]] inline void AddRow(const std::byte* row, size_t dim, size_t first, float weight,
+                                          lanes::Vector<float, kLanes>* totals) {
+  const auto [scale, bias] = lanes::ScalingOf<kIsa, kType>(row, dim);
+  // Only a block of one column can start within a byte, and an even dimension leaves none.
+  const std::byte* block = row + lanes::OffsetOf(kType, first);
+  asm("" : "+r"(block));  // or GCC spends a register on each vector's offset
 #pragma GCC unroll 8
   for (size_t v = 0; v < kVectors; ++v) {
-    Floats total{};
-    if (!stretch.starts_bag) [[unlikely]]
-      std::memcpy(&total, out + (v * kLanes), sizeof total);
-    totals[v] = total;
-  }
-  stretch.absent = 0;
-  for (size_t i = 0; i < stretch.rows.size(); ++i) {
-    if (stretch.statuses[i] != RowStatus::kFound) [[unlikely]] {
-      ++stretch.absent;
-      stretch.unavailable |= stretch.statuses[i] == RowStatus::kUnavailable;
-      continue;
+    lanes::Vector<float, kLanes> values;
+    lanes::Widen<kIsa, kType, kLanes>(block, v * kLanes, values);
+    if constexpr (IsRowwise(kType)) {
+      lanes::Vector<float, kLanes> total = totals[v] + (bias * weight);
+      lanes::AddFused<kIsa, kLanes>(values, scale * weight, total);
+      totals[v] = total;
+    } else {
+      totals[v] += values * weight;
     }
-    const std::byte* const row = stretch.rows[i];
-    const float weight = kWeighted ? stretch.weights[i] : 1.0F;
-    const auto [scale, bias] = lanes::ScalingOf<kIsa, kType>(row, stretch.dim);
-    // Only a block of one column can start within a byte, and an even dimension leaves none.
-    const std::byte* block = row + lanes::OffsetOf(kType, first);
-    asm("" : "+r"(block));  // or GCC spends a register on each vector's offset
-#pragma GCC unroll 8
-    for (size_t v = 0; v < kVectors; ++v) {
-      Floats values;
-      lanes::Widen<kIsa, kType, kLanes>(block, v * kLanes, values);
-      if constexpr (IsRowwise(kType)) {
-        Floats total = totals[v] + (bias * weight);
-        lanes::AddFused<kIsa, kLanes>(values, scale * weight, total);
-        totals[v] = total;
-      } else {
-        totals[v] += values * weight;
-      }
-    }
-  }
-#pragma GCC unroll 8
-  for (size_t v = 0; v < kVectors; ++v) {
-    const Floats total = totals[v];
-    std::memcpy(out + (v * kLanes), &total, sizeof total);
   }
 }
 
-// Adds up the columns from `first` on, in blocks of `kColumns` and then in ever narrower ones.
-template <Isa kIsa, ElementType kType, bool kWeighted,
-          size_t kColumns = (kIsa == Isa::kAny ? 1 : 8) * lanes::MostLanes(kIsa)>
-[[gnu::always_inline]] inline void AddColumns(Stretch& stretch, size_t first = 0) {
-  constexpr size_t kLanes = kColumns < 8 ? 1 : std::min(kColumns, lanes::MostLanes(kIsa));
-  for (; first + kColumns <= stretch.dim; first += kColumns)
-    AddBlock<kIsa, kType, kWeighted, kLanes, kColumns / kLanes>(stretch, first);
-  if constexpr (kColumns > 1) {
-    if (first < stretch.dim) AddColumns<kIsa, kType, kWeighted, kColumns / 2>(stretch, first);
+// Adds rows to one feature's bags, until either run out. It takes a block of columns through all the bags,
+// so that the sums stay in registers, and a short bag does not pay for the choice of blocks.
+struct Sums {
+  template <Isa kIsa, ElementType kType>
+  [[gnu::always_inline]] void Run() const {
+    const Sums own = *this;  // which no store can change
+    weights != nullptr ? own.AddColumns<kIsa, kType, true>(0) : own.AddColumns<kIsa, kType, false>(0);
   }
+
+  // From column `first` on, in blocks of `kColumns` and then in ever narrower ones.
+  template <Isa kIsa, ElementType kType, bool kWeighted,
+            size_t kColumns = (kIsa == Isa::kAny ? 2 : 8) * lanes::MostLanes(kIsa)>
+  [[gnu::always_inline]] void AddColumns(size_t first) const {
+    constexpr size_t kLanes = kColumns < 8 ? 1 : std::min(kColumns, lanes::MostLanes(kIsa));
+    for (; first + kColumns <= dim; first += kColumns)
+      AddBlock<kIsa, kType, kWeighted, kLanes, kColumns / kLanes>(first);
+    if constexpr (kColumns > 1) AddColumns<kIsa, kType, kWeighted, kColumns / 2>(first);
+  }
+
+  template <Isa kIsa, ElementType kType, bool kWeighted, size_t kLanes, size_t kVectors>
+  [[gnu::always_inline]] void AddBlock(size_t first) const {
+    using Floats = lanes::Vector<float, kLanes>;
+    float* out = sums + first;
+    Floats totals[kVectors];  // NOLINT(*-c-arrays): keeps the attribute
+#pragma GCC unroll 8
+    for (size_t v = 0; v < kVectors; ++v) {
+      Floats total{};
+      if (added > 0) std::memcpy(&total, out + (v * kLanes), sizeof total);
+      totals[v] = total;
+    }
+    size_t i = 0;
+    size_t bags_end = 0;  // counted from the first bag's start
+    for (const uint32_t length : lengths) {
+      bags_end += length;
+      for (const size_t end = std::min(bags_end - added, rows.size()); i < end; ++i) {
+        if (statuses[i] == RowStatus::kFound) [[likely]]
+          AddRow<kIsa, kType, kLanes, kVectors>(rows[i], dim, first, kWeighted ? weights[i] : 1.0F, totals);
+      }
+#pragma GCC unroll 8
+      for (size_t v = 0; v < kVectors; ++v) {
+        const Floats total = totals[v];
+        std::memcpy(out + (v * kLanes), &total, sizeof total);
+        totals[v] = Floats{};
+      }
+      if (i < bags_end - added) break;
+      out += dim;
+    }
+  }
+
+  std::span<const std::byte* const> rows;
+  const RowStatus* statuses;
+  const float* weights;  // or null
+  std::span<const uint32_t> lengths;
+  size_t added;  // the rows that are in the first bag's sum already
+  size_t dim;
+  float* sums;
+};
+
+SHEAF_VECTORISED void Divide(std::span<float> values, float divisor) {
+  lanes::Vector<float, 8> some;
+  for (; values.size_bytes() >= sizeof some; values = values.subspan(8)) {
+    std::memcpy(&some, values.data(), sizeof some);
+    some /= divisor;
+    std::memcpy(values.data(), &some, sizeof some);
+  }
+  for (float& value : values) value /= divisor;
+}
+
+// The first position from `at` on whose row was not found, or `end`.
+size_t NextAbsent(const RowStatus* statuses, size_t at, size_t end) {
+  static_assert(RowStatus::kFound == RowStatus{});
+  while (at + 8 <= end && Load<uint64_t>(reinterpret_cast<const std::byte*>(statuses + at)) == 0) at += 8;
+  while (at < end && statuses[at] == RowStatus::kFound) ++at;
+  return at;
 }
 
 }  // namespace
@@ -165,33 +193,30 @@ Pooler::Pooler(const Pooling& pooling, std::span<const TableShape> shapes, Isa i
   Add({}, nullptr);  // closes the empty bags at the start
 }
 
-// Goes on until the feature ends or a bag needs more rows, and returns how many it took. A constant
-// `kDim` spares short rows the choice of blocks.
-template <Isa kIsa, ElementType kType, size_t kDim>
-[[gnu::always_inline]] inline size_t Pooler::AddBags(std::span<const std::byte* const> rows,
-                                                     const RowStatus* statuses) {
-  const size_t dim = kDim != 0 ? kDim : shape_.dim;
+// Goes on until the feature ends or a bag needs more rows, and returns how many it took.
+size_t Pooler::AddToFeature(std::span<const std::byte* const> rows, const RowStatus* statuses) {
+  const size_t dim = shape_.dim;
+  const Sums sums{rows,        statuses, weights_, pooling_.lengths.subspan(bag_, features_end_ - bag_),
+                  open_.added, dim,      sum_};
+  lanes::Run(isa_, shape_.type, sums);
+
   const uint32_t* const lengths = pooling_.lengths.data();
   RowStatus* const bag_statuses = pooling_.bag_statuses.data();
-  const float* const weights = weights_;
   const size_t end = features_end_;
   const bool is_mean = mode_ == PoolMode::kMean;
   float* out = sum_;
   size_t bag = bag_;
   OpenBag open = open_;
   size_t i = 0;
+  size_t absent = NextAbsent(statuses, 0, rows.size());
   for (; bag < end; ++bag, out += dim, open = {}) {
     const size_t count = std::min<size_t>(lengths[bag] - open.added, rows.size() - i);
-    Stretch stretch{rows.subspan(i, count), statuses + i, nullptr, dim, open.added == 0, out};
-    if (weights != nullptr) {
-      stretch.weights = weights + i;
-      AddColumns<kIsa, kType, true>(stretch);
-    } else {
-      AddColumns<kIsa, kType, false>(stretch);
-    }
     i += count;
-    open.found += count - stretch.absent;
-    open.unavailable |= stretch.unavailable;
+    open.found += count;
+    for (; absent < i; absent = NextAbsent(statuses, absent + 1, rows.size())) {
+      --open.found;
+      open.unavailable |= statuses[absent] == RowStatus::kUnavailable;
+    }
     open.added += count;
     if (open.added < lengths[bag]) break;
 
@@ -200,38 +225,22 @@ template <Isa kIsa, ElementType kType, size_t kDim>
       bag_statuses[bag] = RowStatus::kUnavailable;
       std::fill_n(out, dim, 0.0F);
     } else if (is_mean && open.found > 1) {
-      for (float& element : std::span(out, dim)) element /= static_cast<float>(open.found);
+      Divide({out, dim}, static_cast<float>(open.found));
     }
   }
   sum_ = out;
   bag_ = bag;
   open_ = open;
-  if (weights != nullptr) weights_ += i;
+  if (weights_ != nullptr) weights_ += i;
   return i;
 }
 
-// The rows that are still to be added.
-struct Pooler::Adding {
-  template <Isa kIsa, ElementType kType>
-  [[gnu::always_inline]] void Run() {
-    const uint32_t dim = pooler.shape_.dim;
-    const size_t taken = dim == 16   ? pooler.AddBags<kIsa, kType, 16>(rows, statuses)
-                         : dim == 32 ? pooler.AddBags<kIsa, kType, 32>(rows, statuses)
-                                     : pooler.AddBags<kIsa, kType, 0>(rows, statuses);
-    rows = rows.subspan(taken);
-    statuses += taken;
-  }
-
-  Pooler& pooler;
-  std::span<const std::byte* const> rows;
-  const RowStatus* statuses;
-};
-
 void Pooler::Add(std::span<const std::byte* const> rows, const RowStatus* statuses) {
-  Adding adding{*this, rows, statuses};
   do {
     OpenFeature();
-    lanes::Run(isa_, shape_.type, adding);
+    const size_t taken = AddToFeature(rows, statuses);
+    rows = rows.subspan(taken);
+    statuses += taken;
   } while (bag_ == features_end_ && bag_ < pooling_.lengths.size());
 }
 

@@ -40,11 +40,8 @@ class Pooler {
     bool unavailable = false;
   };
 
-  struct Adding;
-
   void OpenFeature();
-  template <lanes::Isa kIsa, ElementType kType, size_t kDim>
-  size_t AddBags(std::span<const std::byte* const> rows, const RowStatus* statuses);
+  size_t AddToFeature(std::span<const std::byte* const> rows, const RowStatus* statuses);
 
   const lanes::DefaultMode default_mode_;
   const lanes::Isa isa_;
