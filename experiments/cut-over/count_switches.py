@@ -11,7 +11,7 @@ import signal
 import statistics
 import subprocess
 import sys
-import time
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -34,9 +34,11 @@ def publish() -> int:
 def make_round(rankers: list[sheaf.Client], nodes: list[int]) -> list[int]:
     paused = random.choice(nodes)
     os.kill(paused, signal.SIGSTOP if random.random() < 0.1 else signal.SIGCONT)
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(lambda: (time.sleep(0.05), os.kill(paused, signal.SIGCONT)))
-        return [ranker.lookup({"t": np.arange(2000)}, deadline_ms=10_000).version for ranker in rankers]
+    resume = threading.Timer(0.05, os.kill, (paused, signal.SIGCONT))
+    resume.start()
+    versions = [ranker.lookup({"t": np.arange(2000)}, deadline_ms=10_000).version for ranker in rankers]
+    resume.join()
+    return versions
 
 
 def main() -> None:

@@ -165,7 +165,7 @@ class BatchRunnerTest : public testing::Test,
     Buffer reply(ShardReplyBytes(size_t{call.id_count} * row_bytes_, call.id_count));
     std::ranges::fill(reply.span(), static_cast<std::byte>(RowStatus::kFound));
     std::ranges::fill(reply.span().last(lacking), static_cast<std::byte>(RowStatus::kUnavailable));
-    *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, 0);
+    *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_told_);
     reply.as<ShardReplyHeader>()->confirmation = confirmation_;
     if (lacking > 0) reply.as<ShardReplyHeader>()->flags = ShardReplyHeader::kPartial;
     Reply(sent, std::move(reply).Freeze());
@@ -196,6 +196,7 @@ class BatchRunnerTest : public testing::Test,
   std::vector<Sent> probes_;
   std::vector<std::vector<PeerId>> wanted_;  // each time that it changed
   int views_asked_ = 0;
+  uint64_t newest_told_ = 0;
   std::string teller_;  // the last that was asked for its view
   std::optional<Currency> currency_;
   bool others_wait_ = false;
@@ -897,6 +898,17 @@ TEST_F(CutOffNodeTest, AnotherOverrulesItByTellingOfARemovalButNotByLackingTheCo
     EXPECT_EQ(outcome_if_refused(RemovedError(1), first), Code::kVersionUnavailable);
     EXPECT_EQ(teller_, "node");
   }
+}
+
+TEST_F(BatchRunnerTest, NewsOfAVersionIsPassedOnAndCostsNoFurtherCall) {
+  Begin(LookupPath::kRouters);
+  newest_told_ = 2;
+  const Asked& asked = Ask("wide", 1, {.deadline = 12ms});
+  Go();
+  for (const Sent& sent : std::exchange(sent_, {})) Answer(sent);
+  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(sent_.empty());
+  EXPECT_EQ(teller_, "router");
 }
 
 TEST_F(BatchRunnerTest, ARouterThatLacksTheModelOverrulesAnotherOnlyIfItIsSoundItself) {

@@ -58,7 +58,10 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
         responder.Finish(std::move(reply));
       });
   server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
-    models_->ForEach([](ServedModel& model) { model.engine.directory().Refresh(); });
+    models_->ForEach([](ServedModel& model) {
+      // The leader asks all through a grace, in which the router has what it waits for.
+      if (model.news.required() == model.news.newest()) model.engine.directory().Refresh();
+    });
     RouterState state = models_->Follow();
     state.process = process_;
     responder.Reply(state);
