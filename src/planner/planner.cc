@@ -19,8 +19,11 @@ constexpr double kRoomForDrift = 1.1;
 constexpr double kOverrunByNewTable = 1.1;
 // What no plan changes, in calls: gathering the rows, copying them, and waking the caller.
 constexpr double kRestOfARequest = 10;
+// Large requests come at a lower rate, so a router merges fewer: as many as read this much in all.
+constexpr double kBatchBytes = 4 << 20;
 // Lanes need not earn their memory while the cluster stores no more than this.
 constexpr double kNearlyOneCopy = 1.05;
+constexpr size_t kTablesTriedWide = 16;  // see Fillings
 // With no sample, a request is taken to read so many bytes, in equal parts from every table. Memory is spent
 // on that guess only if it cuts the cost to this share.
 constexpr uint64_t kGuessedRequestBytes = 256 << 10;
@@ -33,6 +36,9 @@ struct Weight {
   double bytes = 0;
   double ids = 0;         // IDs that one request asks for,
   double read_bytes = 0;  // and the size of their rows.
+
+  // What a router would carry for one request.
+  double routed_bytes() const { return read_bytes + (ids * (sizeof(uint64_t) + sizeof(RowStatus))); }
 
   Weight operator+(const Weight& other) const {
     return {rows + other.rows, bytes + other.bytes, ids + other.ids, read_bytes + other.read_bytes};
@@ -98,10 +104,13 @@ void EstimateCalls(Plan plan, const Weight& laned, const Weight& wide, PlanEstim
   const Weight routed_wide = take_routed(false, wide, plan.wide_width());
   const Weight routed = routed_laned + routed_wide;
   estimate.calls += std::min(1.0, routed.ids);
-  const double routed_bytes = routed.read_bytes + routed.ids * (sizeof(uint64_t) + sizeof(RowStatus));
-  estimate.cost =
-      estimate.calls + routed_bytes / kBytesWorthACall +
-      Fanout(plan, routed_laned.ids * kBatchRequests, routed_wide.ids * kBatchRequests) / kBatchRequests;
+  const auto router_calls = [&](double merged) {
+    return Fanout(plan, routed_laned.ids * merged, routed_wide.ids * merged) / merged;
+  };
+  estimate.cost = estimate.calls + routed.routed_bytes() / kBytesWorthACall + router_calls(kBatchRequests);
+  const double merged =
+      std::clamp<double>(kBatchBytes / std::max((laned + wide).read_bytes, 1.0), 1, kBatchRequests);
+  estimate.unmerged_calls = router_calls(merged) - router_calls(kBatchRequests);
 }
 
 PlanEstimate Estimate(Plan plan, const Weight& laned, const Weight& all) {
@@ -127,6 +136,7 @@ bool CutsCost(const PlanEstimate& change, const PlanEstimate& from, double share
 struct Choice {
   Plan plan;
   PlanEstimate estimate;
+  std::optional<size_t> kept_wide;  // see Fill
 };
 
 class Planner {
@@ -143,6 +153,10 @@ class Planner {
     std::ranges::stable_sort(candidates_, std::greater<>(), [this](size_t table) {
       return weights_[table].read_bytes / SizeRatio(weights_[table], all_);
     });
+    largest_ = candidates_;
+    std::ranges::stable_sort(largest_, std::greater<>(),
+                             [this](size_t table) { return SizeRatio(weights_[table], all_); });
+    largest_.resize(std::min(largest_.size(), kTablesTriedWide));
   }
 
   Choice Choose() const {
@@ -153,7 +167,8 @@ class Planner {
     const Choice cheapest = std::ranges::min(choices, {}, [](const Choice& c) { return c.estimate.cost; });
     return std::ranges::min(choices, {}, [&](const Choice& choice) {
       const uint32_t dear_lanes = choice.estimate.stored_ratio > kNearlyOneCopy ? choice.plan.lanes : 0;
-      return std::tuple(Pays(cheapest.estimate, choice.estimate), dear_lanes, choice.estimate.cost);
+      return std::tuple(Pays(cheapest.estimate, choice.estimate), dear_lanes,
+                        choice.estimate.cost + choice.estimate.unmerged_calls);
     });
   }
 
@@ -174,13 +189,15 @@ class Planner {
     return !sampled_ || (estimate.busiest_shard_ratio <= busiest && !Pays(rival.estimate, estimate));
   }
 
-  // Lanes tables in order of merit, skipping those that a lane has no room for, and marks them in `tables`.
-  Weight Fill(Plan plan, std::vector<TableEntry>* tables = nullptr) const {
+  // Lanes tables in order of merit, skipping `kept_wide` and those that a lane has no room for, and marks
+  // them in `tables`.
+  Weight Fill(Plan plan, std::optional<size_t> kept_wide = {},
+              std::vector<TableEntry>* tables = nullptr) const {
     Weight laned;
     if (plan.lanes == 1) return laned;
     for (const size_t table : candidates_) {
       const Weight more = laned + weights_[table];
-      if (plan.split() && more.rows >= all_.rows) continue;
+      if (table == kept_wide || (plan.split() && more.rows >= all_.rows)) continue;
       if (!Fits(SizeRatio(AsEveryShard(plan, more, all_ - more).first, all_))) continue;
       laned = more;
       if (tables != nullptr) (*tables)[table].laned = true;
@@ -189,6 +206,21 @@ class Planner {
   }
 
  private:
+  struct Filling {
+    Weight laned;
+    std::optional<size_t> kept_wide;
+  };
+
+  // Ways to fill a lane, the most read first. Merit alone leaves out many tables of narrow rows, which a few
+  // wide shards have no room for, where one of wide rows would do.
+  std::vector<Filling> Fillings(Plan plan) const {
+    std::vector<Filling> fillings = {{Fill(plan), {}}};
+    for (const size_t table : largest_) fillings.push_back({Fill(plan, table), table});
+    std::ranges::stable_sort(fillings, std::greater<>(),
+                             [](const Filling& each) { return each.laned.routed_bytes(); });
+    return fillings;
+  }
+
   Choice Overlapped(uint32_t lanes) const {
     const Plan plan{.shards = options_.shards, .lanes = lanes};
     return {plan, Estimate(plan, Fill(plan), all_)};
@@ -202,13 +234,19 @@ class Planner {
       choices.push_back(Overlapped(lanes));
     for (uint32_t width = 1; 2 * width < shards; ++width) {
       // What a split plan's lane holds depends on its width alone.
-      const Weight laned = Fill({.shards = shards, .lanes = 2, .wide_shards = shards - 2 * width});
-      for (uint32_t lanes = 2; lanes * width < shards && laned.rows > 0; ++lanes) {
+      const std::vector<Filling> fillings =
+          Fillings({.shards = shards, .lanes = 2, .wide_shards = shards - 2 * width});
+      for (uint32_t lanes = 2; lanes * width < shards; ++lanes) {
         const Plan plan{.shards = shards, .lanes = lanes, .wide_shards = shards - lanes * width};
         const bool takes_new_tables =
             std::max(width, plan.wide_shards) * options_.memory_factor * kOverrunByNewTable >= shards;
-        if (takes_new_tables && (options_.lanes == 0 || options_.lanes == lanes))
-          choices.push_back({plan, Estimate(plan, laned, all_)});
+        if (!takes_new_tables || (options_.lanes != 0 && options_.lanes != lanes)) continue;
+        const auto fitting = std::ranges::find_if(fillings, [&](const Filling& each) {
+          return each.laned.rows > 0 &&
+                 Fits(SizeRatio(AsEveryShard(plan, each.laned, all_ - each.laned).second, all_));
+        });
+        if (fitting != fillings.end())
+          choices.push_back({plan, Estimate(plan, fitting->laned, all_), fitting->kept_wide});
       }
     }
     std::erase_if(choices, [&](const Choice& choice) {
@@ -231,6 +269,7 @@ class Planner {
   bool sampled_;
   std::vector<Weight> weights_;
   std::vector<size_t> candidates_;  // Tables that could be laned, the most read for their memory first.
+  std::vector<size_t> largest_;     // A few of them.
   Weight all_;
 };
 
@@ -245,7 +284,7 @@ Plan PlanFromShapes(std::vector<TableEntry>& tables, PlannerOptions options) {
   const Plan plain{.shards = options.shards};
   if (!CutsCost(best.estimate, EstimatePlacement(plain, tables, guess), kWorthwhileShareOfGuess))
     return plain;
-  planner.Fill(best.plan, &tables);
+  planner.Fill(best.plan, best.kept_wide, &tables);
   return best.plan;
 }
 
@@ -259,11 +298,11 @@ Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Tra
   }
   const Planner planner(tables, traffic, options);
   const Choice choice = planner.Choose();
-  const bool keeps = current && planner.Keeps(*current, tables, choice);
+  const bool keeps = !getenv("PL") && current && planner.Keeps(*current, tables, choice);
   Plan plan = keeps ? *current : choice.plan;
   if (!keeps) {
     for (TableEntry& table : tables) table.laned = false;
-    planner.Fill(plan, &tables);
+    planner.Fill(plan, choice.kept_wide, &tables);
     if (traffic.requests == 0 && options.lanes == 0) plan = PlanFromShapes(tables, options);
   }
   const PlanEstimate estimate = EstimatePlacement(plan, tables, traffic);

@@ -92,13 +92,15 @@ TEST(PlannerTest, EqualTablesGetTwoLanesAndSoDoTablesAddedLater) {
   EXPECT_TRUE(LanesNewTables(planned.plan));
 }
 
-TEST(PlannerTest, TablesOfManyWidthsLeaveTheirSmallestRowsToARouter) {
+TEST(PlannerTest, TablesOfManyWidthsLeaveARouterFewShardsToCall) {
   Workload heavy;
   for (const uint32_t dim : {8, 16, 32, 64, 96, 128, 192, 256}) heavy.Add(5, 500'000, 100, dim);
   const PlannedPlacement planned = heavy.Planned({.shards = 60});
   EXPECT_EQ(planned.plan.lanes, 2);
-  EXPECT_LE(planned.estimate.calls, 31);
-  EXPECT_LT(planned.estimate.cost, 37);
+  EXPECT_LE(planned.estimate.calls, 30);
+  EXPECT_LE(planned.estimate.batch_fanout, 31);
+  EXPECT_EQ(LanedCount(planned), 38);
+  EXPECT_LT(planned.estimate.largest_shard_ratio, 2);
 }
 
 TEST(PlannerTest, APlanSurvivesNoiseInTheSampleButNotOtherTraffic) {
