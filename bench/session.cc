@@ -157,15 +157,15 @@ class Session::Run {
 
   void Sample(const Playback& playback, UsageMeter& usage) {
     const Time start = playback.start(), end = start + FromSeconds(plan_.duration_s);
+    if (meter_ && abandoned_.SleepUntil(start - (2 * kTimeToPoll))) meter_->Poll(kTimeToPoll);
     for (Time next = start;; next = std::min(next + 1s, end)) {
       const bool is_last = !abandoned_.SleepUntil(next) || next == end;
-      const bool at_an_end = next == start || is_last;
       clients_history_.Add(Now(), playback.counts());
-      if (meter_ && at_an_end) meter_->Poll();
+      if (meter_ && is_last) meter_->Poll();
       usage.Sample();
       if (next == start) usage.Reset();
       if (is_last) return usage.Freeze();
-      if (meter_ && !at_an_end) meter_->Poll(std::min(kTimeToPoll, end - next));
+      if (meter_ && next != start) meter_->Poll(std::min(kTimeToPoll, end - next));
     }
   }
 
