@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kLeastSlots = 1024;
 constexpr size_t kSlotsPerId = 8;
 constexpr size_t kMostSlotsOfSmallPart = 512;
+constexpr size_t kLongestShortList = 1024;
+constexpr size_t kIdsToJudgeRepeats = 20'000;
+constexpr size_t kSearchesWorthARow = 12;
+constexpr uint64_t kListsPerSearch = 32;
 constexpr size_t kHitsAhead = 16;
 constexpr size_t kMostPrefetchedBytes = 512;  // The processor follows a longer row by itself.
 
@@ -124,6 +128,15 @@ size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __res
   return left;
 }
 
+bool RowFinder::SeeksRepeats(size_t ids) {
+  if (searched_ids_ > 2 * kIdsToJudgeRepeats) {
+    searched_ids_ /= 2;
+    repeats_ /= 2;
+  }
+  return ids > kLongestShortList || searched_ids_ < kIdsToJudgeRepeats ||
+         repeats_ * kSearchesWorthARow >= searched_ids_ || Mix(++runs_) % kListsPerSearch == 0;
+}
+
 void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> misses,
                               RowRef* __restrict refs) {
   const auto width = static_cast<uint32_t>(target.cursors.size());
@@ -133,12 +146,20 @@ void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> mi
     for (const uint32_t position : misses) refs[position] = std::exchange(*cursors, *cursors + step);
     return;
   }
+  const uint64_t* __restrict keys = keys_.data();
+  if (!target.drops_repeats || !SeeksRepeats(misses.size())) {
+    for (const uint32_t position : misses) {
+      RowRef& cursor = cursors[Placement::OffsetOfKey(keys[position], width)];
+      refs[position] = std::exchange(cursor, cursor + step);
+    }
+    return;
+  }
+  size_t repeats = 0;
   const size_t slots = std::max(std::bit_ceil(kSlotsPerId * misses.size()), kLeastSlots);
   if (last_seen_.size() < slots) last_seen_.resize(slots);
   // Private, and new for each run, so that what earlier runs left seldom matches.
   const uint64_t multiplier = Mix(++runs_) | 1;
   const int shift = std::countl_zero(slots) + 1;
-  const uint64_t* __restrict keys = keys_.data();
   uint16_t* __restrict last_seen = last_seen_.data();
   for (const uint32_t position : misses) {
     const uint64_t key = keys[position];
@@ -150,7 +171,11 @@ void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> mi
     refs[position] = cursor;
     refs[position] = refs[position - distance];
     cursor += step & -static_cast<RowRef>(distance == 0);
+    repeats += distance != 0 ? 1 : 0;
   }
+  if (misses.size() > kLongestShortList) return;
+  searched_ids_ += misses.size();
+  repeats_ += repeats;
 }
 
 }  // namespace sheaf

@@ -25,7 +25,8 @@ namespace sheaf {
 // repeated, since that is unpredictable.
 //
 // Repeats are found through a table that remembers only the last ID in each slot, so a few slip through and
-// are fetched twice, which is harmless.
+// are fetched twice, which is harmless. Looking for them costs more than a few would, so while short lists
+// have few, only some of those are searched.
 class RowFinder {
  public:
   struct Target {
@@ -42,7 +43,10 @@ class RowFinder {
 
   static RowFinder& OfThisThread();
   // Which repeats slip through is random. A simulation fixes it, so that its runs replay.
-  void Reseed(uint64_t seed) { runs_ = seed; }
+  void Reseed(uint64_t seed) {
+    runs_ = seed;
+    searched_ids_ = repeats_ = 0;
+  }
 
   // Fetches the working memory, ahead of a batch.
   void Prefetch() const;
@@ -53,6 +57,7 @@ class RowFinder {
 
  private:
   size_t SelectMisses(const Target& target, size_t count, RowRef* refs);
+  bool SeeksRepeats(size_t ids);
   void AssignToCalls(const Target& target, std::span<const uint32_t> misses, RowRef* refs);
 
   std::vector<uint64_t> keys_;
@@ -60,6 +65,8 @@ class RowFinder {
   std::vector<uint32_t> hits_;
   // By key, a position. Never cleared, always checked.
   std::vector<uint16_t> last_seen_;
+  size_t searched_ids_ = 0;  // lately, in short lists
+  size_t repeats_ = 0;       // among those
   uint64_t runs_ = RandomSeed();
 };
 

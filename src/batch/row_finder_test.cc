@@ -60,5 +60,29 @@ TEST(RowFinder, NearlyEveryRepeatSharesItsRowAndNoOtherIdDoes) {
   EXPECT_LT(fetched, distinct * 103 / 100);
 }
 
+TEST(RowFinder, ShortListsAreSearchedForRepeatsOnlyWhileThatPays) {
+  Random random(1);
+  RowFinder finder;
+  finder.Reseed(1);
+  // Of a thousand lists.
+  const auto searched = [&](size_t size, size_t repeats) {
+    int lists = 0;
+    for (int run = 0; run < 1000; ++run) {
+      std::vector<uint64_t> ids(size);
+      for (uint64_t& id : std::span(ids).subspan(repeats + 1)) id = random.Next();
+      RowRef cursor = MakeRowRef(1, 0, 0);
+      std::vector<RowRef> refs(size);
+      finder.Find({7, 64, {&cursor, 1}, true, nullptr, 0}, ids, refs.data());
+      lists += IndexOf(cursor) < size ? 1 : 0;
+    }
+    return lists;
+  };
+  searched(150, 3);
+  EXPECT_LT(searched(150, 3), 100);
+  EXPECT_EQ(searched(1500, 3), 1000);
+  for (int i = 0; i < 5; ++i) searched(150, 50);
+  EXPECT_EQ(searched(150, 50), 1000);
+}
+
 }  // namespace
 }  // namespace sheaf
