@@ -16,9 +16,10 @@ constexpr size_t kOverheadIds = 100;  // what handling any sample costs
 // Counts halve when their total reaches this.
 constexpr size_t kMemoryPerListedId = 200;
 constexpr size_t kLeastMemory = 2'000'000;
-constexpr Duration kLeastRankInterval = 250ms;
-constexpr Duration kSettledRankInterval = 1s;  // each list makes a cache compare all its rows with it
-constexpr int kRestAfterRanking = 20;          // times the time that it took
+// Each list makes a cache compare all its rows with it, and adds less to the last as the counts grow.
+constexpr Duration kFirstRankInterval = 250ms;
+constexpr Duration kLastRankInterval = 1s;
+constexpr int kRestAfterRanking = 20;  // times the time that it took
 
 HotListPtr Stamp(HotList list) {
   list.stamp = RandomSeed();
@@ -79,8 +80,8 @@ void HotListKeeper::Rank() {
   const Time start = Now();
   HotList list = counts_.Rank(2, counts_capacity_);
   list.settled = settled_;
-  next_rank_ = start + std::max(settled_ ? kSettledRankInterval : kLeastRankInterval,
-                                (Now() - start) * kRestAfterRanking);
+  rank_interval_ = std::clamp(rank_interval_ * 9 / 8, kFirstRankInterval, kLastRankInterval);
+  next_rank_ = start + std::max(rank_interval_, (Now() - start) * kRestAfterRanking);
   loop_.Post([this, steady = Stamp(std::move(list))] {
     steady_ = steady;
     on_change_();

@@ -48,6 +48,7 @@ class HotListKeeper {
   size_t counts_capacity_ = 0;
   bool settled_ = false;
   bool rank_is_due_ = false;
+  Duration rank_interval_{};
   Time next_rank_;
 };
 
