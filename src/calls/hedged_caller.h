@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/clock.h"
+#include "base/cpu.h"
 #include "base/metrics.h"
 #include "calls/hedge_budget.h"
 #include "calls/latency_estimate.h"
@@ -138,6 +139,15 @@ class HedgedCaller {
   // Call at next_tick(), after passing on every reply that arrived before `now`.
   void Tick(Time now);
   Time next_tick() const { return std::min(sweep_at_, active_.empty() ? kNever : next_tick_); }
+
+  // A thread that has slept finds none of this in the processor's caches.
+  [[gnu::always_inline]] void Prefetch(PeerId peer) const {
+    PrefetchBytes(&peers_[peer], sizeof(Peer) + kCacheLineBytes);
+    PrefetchBytes(peers_[peer].attempts.data(), sizeof(Attempt) + kCacheLineBytes);
+  }
+  [[gnu::always_inline]] void PrefetchCalls() const {
+    for (const Call* call : active_) PrefetchBytes(call, sizeof(Call) + (2 * kCacheLineBytes));
+  }
 
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);

@@ -11,6 +11,7 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kMostPrefetched = 32;
 constexpr Duration kDialTimeout = 5s;
 constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
@@ -27,6 +28,7 @@ Links::~Links() {
 
 void Links::Keep(const std::vector<Peer>& peers, Wanted wanted) {
   links_.resize(peers.size());
+  last_called_.clear();
   std::vector<bool> kept(peers.size());
   for (const PeerId peer : wanted.all) kept[peer] = true;
   for (const PeerId peer : wanted.some) kept[peer] = true;
@@ -43,20 +45,31 @@ void Links::Keep(const std::vector<Peer>& peers, Wanted wanted) {
   DialAsNeeded();
 }
 
-void Links::WakeOnlyFor(std::optional<PeerId> last) {
+void Links::WakeOnlyFor(std::span<const PeerId> last) {
   for (const PeerId peer : owing_) {
     Link& link = links_[peer];
-    const bool muted = last && peer != last && link.peer.kind == PeerKind::kNode;
+    const bool muted =
+        !last.empty() && std::ranges::count(last, peer) == 0 && link.peer.kind == PeerKind::kNode;
     if (std::exchange(link.muted, muted) != muted) link.connection->Mute(muted);
   }
+}
+
+void Links::Prefetch(PeerId peer) const {
+  PrefetchBytes(&links_[peer], sizeof(Link));
+  PrefetchBytes(links_[peer].connection.get(), sizeof(Connection));
+  caller_.Prefetch(peer);
+  asm("");  // GCC drops the calls of a function that only prefetches
+}
+
+void Links::Prefetch() const {
+  for (const PeerId peer : last_called_) Prefetch(peer);
 }
 
 void Links::ReadMuted() {
   // A reply can change any link.
   to_read_.assign(owing_.begin(), owing_.end());
-  for (const PeerId peer : to_read_) {
-    if (links_[peer].muted) PrefetchBytes(links_[peer].connection.get(), sizeof(Connection));
-  }
+  for (const PeerId peer : to_read_) Prefetch(peer);
+  caller_.PrefetchCalls();
   for (const PeerId peer : to_read_) {
     if (links_[peer].muted) std::shared_ptr(links_[peer].connection)->Poll();
   }
@@ -133,6 +146,8 @@ void Links::OnFailure(PeerId peer, const Status& why) {
 }
 
 void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
+  if (owing_.empty()) last_called_.clear();
+  if (last_called_.size() < kMostPrefetched) last_called_.push_back(peer);
   if (links_[peer].replies_owed++ == 0) owing_.push_back(peer);
   links_[peer].connection->Send(kShardCall, attempt, payload);
 }

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <memory>
-#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/random.h"
@@ -46,11 +46,13 @@ class Links final : private HedgedCaller::Transport {
 
   HedgedCaller& caller() { return caller_; }
 
-  // Of the nodes that owe a reply, only `last` is worth waking the loop for, or all are if there is none. The
+  // Of the nodes that owe a reply, only `last` are worth waking the loop for, or all if there are none. The
   // others are muted, and stay so between lookups, so that the usual lookup changes nothing.
-  void WakeOnlyFor(std::optional<PeerId> last);
+  void WakeOnlyFor(std::span<const PeerId> last);
   // Takes the replies of the muted. Call it whenever the loop has woken for the caller.
   void ReadMuted();
+  // Fetches what calling the last lookup's peers will touch, so that those cache misses overlap.
+  void Prefetch() const;
 
   bool any_connected() const;
   // Whether every link has had its first try.
@@ -79,6 +81,7 @@ class Links final : private HedgedCaller::Transport {
   std::string NameOf(PeerId peer) const override;
   Status FailureOf(PeerId peer) const override;
 
+  void Prefetch(PeerId peer) const;
   void Dial(PeerId peer);
   void OnOpen(PeerId peer);
   void OnFailure(PeerId peer, const Status& why);
@@ -95,6 +98,7 @@ class Links final : private HedgedCaller::Transport {
   std::vector<Link> links_;      // by PeerId
   std::vector<PeerId> owing_;    // whose replies_owed is not 0
   std::vector<PeerId> to_read_;  // kept for its memory
+  std::vector<PeerId> last_called_;
   Wanted wanted_;
   Status last_error_;
   Time hurried_at_;

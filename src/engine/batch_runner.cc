@@ -19,6 +19,7 @@ constexpr int kGapPerPatience = 6;
 constexpr int kGapMemory = 32;
 constexpr Duration kLongestGap = 20ms;
 constexpr size_t kMostQuietBatches = 2;
+constexpr size_t kMostQuietLookups = 8;
 
 // Whether the numbers that the lookup names can be this model's.
 Status CheckModel(const Routes& routes, const PendingLookup& lookup) {
@@ -238,9 +239,17 @@ Time BatchRunner::next_tick() const {
   return next;
 }
 
-std::optional<PeerId> BatchRunner::LastAwaited() const {
-  if (batches_.empty() || batches_.size() > kMostQuietBatches) return std::nullopt;
-  return batches_.front().LastAwaited();
+std::span<const PeerId> BatchRunner::LastAwaited() {
+  awaited_.clear();
+  size_t lookups = 0;
+  for (const PendingBatch& batch : batches_) {
+    lookups += batch.waiting();
+    if (batches_.size() > kMostQuietBatches && lookups > kMostQuietLookups) return {};
+    const std::optional<PeerId> last = batch.LastAwaited();
+    if (!last) return {};
+    awaited_.push_back(*last);
+  }
+  return awaited_;
 }
 
 }  // namespace sheaf

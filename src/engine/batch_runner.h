@@ -63,8 +63,9 @@ class BatchRunner {
            std::ranges::any_of(batches_, &PendingBatch::has_news);
   }
   Time next_tick() const;
-  // A quiet thread, with a lookup or two in flight, need not wake until this peer has replied.
-  std::optional<PeerId> LastAwaited() const;
+  // A thread with little in flight need not wake until one of these has replied. Empty if it must for any.
+  // Valid until the next call.
+  std::span<const PeerId> LastAwaited();
 
  private:
   using Batches = std::list<PendingBatch>;
@@ -94,6 +95,7 @@ class BatchRunner {
   Duration mean_launch_gap_{};
   std::vector<PendingLookup> again_;
   std::vector<Answered> answered_;
+  std::vector<PeerId> awaited_;
   size_t released_bytes_ = 0;
   ParkedLookups parked_;
   SlowLookups slow_lookups_;

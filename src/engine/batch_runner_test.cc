@@ -53,6 +53,8 @@ class BatchRunnerTest : public testing::Test,
 
   ~BatchRunnerTest() override { runner_.reset(); }
 
+  BatchRunner& runner() { return *runner_; }
+
   void Begin(LookupPath path, Plan plan = {.shards = kShards}, uint32_t row_bytes = 8) {
     paths_.emplace(caller_, PathChooser::Options{.path = path, .in_router = in_router_});
     currency_.emplace(in_router_);
@@ -241,6 +243,19 @@ class BatchRunnerTest : public testing::Test,
 };
 
 // Waiting for a version
+
+TEST_F(BatchRunnerTest, LoneLookupsWakeTheirThreadOnlyForOneReplyEach) {
+  Begin(LookupPath::kDirect);
+  for (size_t lookups = 1; lookups <= 8; ++lookups) {
+    Ask("wide", 100, {.deadline = 12ms});
+    Go();
+    EXPECT_EQ(runner().LastAwaited().size(), lookups);
+  }
+  EXPECT_EQ(runner().next_tick(), now_ + PendingBatch::kFirstReview);
+  Ask("wide", 100, {.deadline = 12ms});
+  Go();
+  EXPECT_TRUE(runner().LastAwaited().empty());
+}
 
 TEST_F(BatchRunnerTest, OfManyLookupsThatWaitedForAVersionMostGoThroughTheQueueAgain) {
   Begin(LookupPath::kDirect, {.shards = kShards}, 1024);

@@ -74,7 +74,9 @@ void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
   if (need_ == Need::kNothing) {
     word_ = Word::kGiven;
   } else {
-    review_at_ = std::min(review_at_, now + QuestionInterval());
+    const bool needs_no_question =
+        entries_.size() == 1 && !calls_.empty() && (flags_ & ShardCallHeader::kAllowPartial) == 0;
+    if (!needs_no_question) review_at_ = std::min(review_at_, now + QuestionInterval());
     const auto shard =
         calls_.empty() ? context_.paths.ChooseAny(version(), path_.lane, {}, now) : std::nullopt;
     if (shard) Ask(AddQuestion(*shard), now);

@@ -56,6 +56,7 @@ bool Worker::StartHere(std::vector<PendingLookup>& lookups) {
   if (lookups.size() != 1 || lookups.front().admitted_bytes > kMostBytes) return false;
   return loop_->Borrow([&] {
     if (!parts_) return Start(std::move(lookups));
+    parts_->links.Prefetch();
     const ThreadLogHook* const callers_hook = std::exchange(thread_log_hook, &log_on_loop_);
     parts_->runner.Start(std::move(lookups), Now());
     if (parts_->runner.HasNews() || parts_->paths.wants_other_peers()) {
