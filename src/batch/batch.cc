@@ -196,7 +196,8 @@ void Batch::PlanPart(Part& part, CallWriter& writer) {
                     .cursors = cursors,
                     .drops_repeats = !routed,
                     .cache = part.cache_source != 0 ? &cache_->table(part.table) : nullptr,
-                    .cache_source = part.cache_source});
+                    .cache_source = part.cache_source,
+                    .repeats = &version_->repeats(part.table)});
   }
   writer.Close(part.table);
 }

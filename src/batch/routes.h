@@ -1,4 +1,5 @@
-// A view, prepared for routing. Immutable, and shared by all of an engine's threads.
+// A view, prepared for routing. It is shared by all of an engine's threads, and only what it has learned of
+// their lookups changes.
 #pragma once
 
 #include <memory>
@@ -8,6 +9,7 @@
 #include <vector>
 
 #include "batch/lookup.h"
+#include "batch/repeat_share.h"
 #include "calls/peers.h"
 #include "model/view.h"
 
@@ -26,6 +28,7 @@ class VersionRoutes {
   uint64_t number() const { return manifest_.number; }
   const Uid& identity() const { return manifest_.identity; }
   const Placement& placement(uint32_t table) const { return placements_[table]; }
+  RepeatShare& repeats(uint32_t table) const { return repeats_[table]; }
   // The same in two versions only if the table's name, shape and rows are.
   uint64_t content(uint32_t table) const { return contents_[table]; }
   const std::vector<std::vector<PeerId>>& holders() const { return holders_; }
@@ -50,6 +53,7 @@ class VersionRoutes {
   std::vector<uint64_t> contents_;
   std::vector<std::vector<PeerId>> holders_;
   std::unordered_map<std::string_view, uint32_t> tables_;
+  mutable std::vector<RepeatShare> repeats_ = std::vector<RepeatShare>(manifest_.tables.size());
   mutable std::mutex mutex_;
   mutable SchemaPtr last_schema_;  // guarded by mutex_
 };

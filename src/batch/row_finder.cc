@@ -12,10 +12,6 @@ namespace {
 constexpr size_t kLeastSlots = 1024;
 constexpr size_t kSlotsPerId = 8;
 constexpr size_t kMostSlotsOfSmallPart = 512;
-constexpr size_t kLongestShortList = 1024;
-constexpr size_t kIdsToJudgeRepeats = 20'000;
-constexpr size_t kSearchesWorthARow = 12;
-constexpr uint64_t kListsPerSearch = 32;
 constexpr size_t kHitsAhead = 16;
 constexpr size_t kMostPrefetchedBytes = 512;  // The processor follows a longer row by itself.
 
@@ -128,15 +124,6 @@ size_t RowFinder::SelectMisses(const Target& target, size_t count, RowRef* __res
   return left;
 }
 
-bool RowFinder::SeeksRepeats(size_t ids) {
-  if (searched_ids_ > 2 * kIdsToJudgeRepeats) {
-    searched_ids_ /= 2;
-    repeats_ /= 2;
-  }
-  return ids > kLongestShortList || searched_ids_ < kIdsToJudgeRepeats ||
-         repeats_ * kSearchesWorthARow >= searched_ids_ || Mix(++runs_) % kListsPerSearch == 0;
-}
-
 void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> misses,
                               RowRef* __restrict refs) {
   const auto width = static_cast<uint32_t>(target.cursors.size());
@@ -147,7 +134,8 @@ void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> mi
     return;
   }
   const uint64_t* __restrict keys = keys_.data();
-  if (!target.drops_repeats || !SeeksRepeats(misses.size())) {
+  if (!target.drops_repeats ||
+      (target.repeats != nullptr && !target.repeats->IsWorthASearch(misses.size(), Mix(++runs_)))) {
     for (const uint32_t position : misses) {
       RowRef& cursor = cursors[Placement::OffsetOfKey(keys[position], width)];
       refs[position] = std::exchange(cursor, cursor + step);
@@ -173,9 +161,7 @@ void RowFinder::AssignToCalls(const Target& target, std::span<const uint32_t> mi
     cursor += step & -static_cast<RowRef>(distance == 0);
     repeats += distance != 0 ? 1 : 0;
   }
-  if (misses.size() > kLongestShortList) return;
-  searched_ids_ += misses.size();
-  repeats_ += repeats;
+  if (target.repeats != nullptr) target.repeats->OnSearched(misses.size(), repeats);
 }
 
 }  // namespace sheaf

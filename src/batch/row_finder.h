@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/cpu.h"
+#include "batch/repeat_share.h"
 #include "batch/row_ref.h"
 #include "cache/hot_cache.h"
 #include "model/manifest.h"
@@ -25,8 +26,7 @@ namespace sheaf {
 // repeated, since that is unpredictable.
 //
 // Repeats are found through a table that remembers only the last ID in each slot, so a few slip through and
-// are fetched twice, which is harmless. Looking for them costs more than a few would, so while short lists
-// have few, only some of those are searched.
+// are fetched twice, which is harmless.
 class RowFinder {
  public:
   struct Target {
@@ -35,18 +35,16 @@ class RowFinder {
     // The next free place in the call to each of the table's shards, or to a router. They are advanced.
     std::span<RowRef> cursors;
     bool drops_repeats;
-    const HotCache::Table* cache;  // may be null
-    uint32_t cache_source;         // of its large part; the small part's is the next
+    const HotCache::Table* cache;    // may be null
+    uint32_t cache_source;           // of its large part; the small part's is the next
+    RepeatShare* repeats = nullptr;  // without one, every list is searched
   };
 
   static constexpr size_t kMostIds = 16384;
 
   static RowFinder& OfThisThread();
   // Which repeats slip through is random. A simulation fixes it, so that its runs replay.
-  void Reseed(uint64_t seed) {
-    runs_ = seed;
-    searched_ids_ = repeats_ = 0;
-  }
+  void Reseed(uint64_t seed) { runs_ = seed; }
 
   // Fetches the working memory, ahead of a batch.
   void Prefetch() const;
@@ -57,7 +55,6 @@ class RowFinder {
 
  private:
   size_t SelectMisses(const Target& target, size_t count, RowRef* refs);
-  bool SeeksRepeats(size_t ids);
   void AssignToCalls(const Target& target, std::span<const uint32_t> misses, RowRef* refs);
 
   std::vector<uint64_t> keys_;
@@ -65,8 +62,6 @@ class RowFinder {
   std::vector<uint32_t> hits_;
   // By key, a position. Never cleared, always checked.
   std::vector<uint16_t> last_seen_;
-  size_t searched_ids_ = 0;  // lately, in short lists
-  size_t repeats_ = 0;       // among those
   uint64_t runs_ = RandomSeed();
 };
 

@@ -64,6 +64,7 @@ TEST(RowFinder, ShortListsAreSearchedForRepeatsOnlyWhileThatPays) {
   Random random(1);
   RowFinder finder;
   finder.Reseed(1);
+  RepeatShare share;
   // Of a thousand lists.
   const auto searched = [&](size_t size, size_t repeats) {
     int lists = 0;
@@ -72,7 +73,7 @@ TEST(RowFinder, ShortListsAreSearchedForRepeatsOnlyWhileThatPays) {
       for (uint64_t& id : std::span(ids).subspan(repeats + 1)) id = random.Next();
       RowRef cursor = MakeRowRef(1, 0, 0);
       std::vector<RowRef> refs(size);
-      finder.Find({7, 64, {&cursor, 1}, true, nullptr, 0}, ids, refs.data());
+      finder.Find({7, 64, {&cursor, 1}, true, nullptr, 0, &share}, ids, refs.data());
       lists += IndexOf(cursor) < size ? 1 : 0;
     }
     return lists;
@@ -80,7 +81,7 @@ TEST(RowFinder, ShortListsAreSearchedForRepeatsOnlyWhileThatPays) {
   searched(150, 3);
   EXPECT_LT(searched(150, 3), 100);
   EXPECT_EQ(searched(1500, 3), 1000);
-  for (int i = 0; i < 5; ++i) searched(150, 50);
+  searched(150, 50);
   EXPECT_EQ(searched(150, 50), 1000);
 }
 
