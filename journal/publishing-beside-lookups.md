@@ -29,6 +29,14 @@ the nodes' waits of over 3 ms from 215 a second to 28, and the p99 in those roun
 
 The whole of a leader's answer waits for its catalog, since the lease in it rests on that catalog. To the protocol that is only a slower network. After 0.1 s the agent decodes the catalog itself, so a starved lane silences no node.
 
+## Result
+
+**A full run still fails where loading is dear.** One was made at 17,000 requests/s, with all this and [one moment](one-moment-for-a-cut-over.md), while the machine was slow: serving alone took 8.3 of the nodes' 12 cores.
+It was 96.7% on time. The deltas had 88.1, 99.6 and 99.6%, and the rebuild 96.1%, visible after 22 s. The misses came while rows were loaded, and no longer at the switches.
+
+In that rebuild, clearing fresh huge pages took 25 of the loaders' 41 core-seconds. It held a core for two samples in a row, or over 3 ms, 526 times; all their other work did so 141 times.
+The first delta's worst second had no such faults. There the serving threads rose to 10 cores, probably from hedges, and none was idle.
+
 ## Not changed
 
 - **Fewer rounds.** We expected spare ones, and found none. Finished parts and the proposal are already kept from the nodes. The three that remain reserve memory, seal and publish, and each waits for the answers to the last.
