@@ -25,9 +25,28 @@ The old pooler kept sums in registers only for 16 and 32 floats, and only with A
 AVX-512 where there is one. Sixteen 8-bit codes take four operations (widen, convert, add, fuse), and sixteen 4-bit codes five (blend, shift, permute,
 add, fuse). With four vector units, a row of 128 cannot take less than 8 or 10 cycles.
 
-- With every width, weighting and instruction set at `-O3`, the pooler had 342 kB of code. At `-O2`, with narrow blocks for the fallback, it has 186 kB.
+- With every width, weighting and instruction set at `-O3`, the pooler had 342 kB of code. At `-O2`, with narrow blocks for the fallback, it had 186 kB.
 - At `-O1`, GCC 12 kept the sums on the stack. At `-O2` it gave each vector's offset a register, and spilled the loop's own state. An empty `asm` stops that.
-- Clang builds have only the fallback, so the sanitizer runs do not see the wide code. Its tests passed once under GCC's, where they take four minutes to compile.
+- Clang builds have only the fallback, so the sanitizer runs do not see the wide code. The first version's tests passed once under GCC's, where they take four minutes to compile.
+
+`python -m tests.timing.compare_pooling` times it against PyTorch. This is one run of the first version, which chose its blocks for each bag, on an AMD EPYC
+without AVX-512. A cell has the median nanoseconds for a row, Sheaf's and then PyTorch's.
+
+| Rows | Dequantised | Bags of 1 | Of 10 | Of 10, weighted | Of 100 |
+|---|---|---|---|---|---|
+| 32 x float16 | 2.7, 3.1 | 7.5, 4.4 | 2.1, 2.5 | 2.3, 2.5 | 1.7, 1.8 |
+| 64 x float16 | 7.2, 5.7 | 13.9, 7.1 | 4.9, 3.5 | 5.6, 3.5 | 3.7, 3.0 |
+| 128 x float16 | 11.3, 11.7 | 21.7, 12.6 | 10.3, 7.7 | 10.7, 7.7 | 8.5, 8.6 |
+| 32 x int8 | 4.0, 4.0 | 7.5, 4.8 | 2.9, 3.2 | 3.0, 2.9 | 2.6, 2.7 |
+| 64 x int8 | 6.1, 6.0 | 13.3, 6.8 | 5.2, 4.3 | 5.5, 4.5 | 4.7, 4.2 |
+| 128 x int8 | 11.8, 10.5 | 21.6, 14.6 | 11.0, 8.7 | 12.0, 12.0 | 10.1, 8.6 |
+| 32 x int4 | 4.8, 4.5 | 6.2, 5.6 | 3.5, 5.3 | 3.9, 4.7 | 3.5, 4.3 |
+| 64 x int4 | 6.9, 10.4 | 14.5, 9.1 | 6.5, 7.7 | 6.8, 8.0 | 5.8, 7.5 |
+| 128 x int4 | 11.8, 15.5 | 23.3, 19.1 | 12.9, 15.2 | 14.2, 16.0 | 11.6, 14.7 |
+
+Four bits met the aim of being no slower, in bags of 10 or more. Eight bits missed it by up to 26%, and bags of one by up to twice. Those took about twice as long as
+dequantising, which writes the same bytes, so the cost was each bag's. Now a block of columns goes through all the bags of 128 rows, and statuses are counted apart.
+That also removed the special cases for 16 and 32 floats, and left 162 kB. **It has not been timed**, nor has AVX-512. Prefetching the rows is untried.
 
 ## Layouts
 
