@@ -65,6 +65,7 @@ SHEAF_VECTORISED bool SlotsAreSound(const CachedRows::Index part, std::span<uint
 }  // namespace
 
 RowFinder& RowFinder::OfThisThread() {
+  if (lent != nullptr) return *lent;
   thread_local RowFinder finder;
   return finder;
 }

@@ -43,6 +43,9 @@ class RowFinder {
   static constexpr size_t kMostIds = 16384;
 
   static RowFinder& OfThisThread();
+  // While set, it stands for the thread's own. A host's thread must have none, since it may look rows up
+  // after its thread_local objects have been destroyed.
+  static inline constinit thread_local RowFinder* lent = nullptr;
   // Which repeats slip through is random. A simulation fixes it, so that its runs replay.
   void Reseed(uint64_t seed) { runs_ = seed; }
 

@@ -162,6 +162,24 @@ TEST_P(ReadPathTest, EachPositionGetsItsOwnRowWhenSomeAreCachedRepeatedOrMissing
   });
 }
 
+// Nor does one from a handler of exit(). The thread's other objects are gone by then, and their memory
+// reused.
+TEST_P(ReadPathTest, ALookupFromAThreadsLastDestructorHarmsNothing) {
+  Query query{{"a", Range(0, 300)}};
+  const auto ask = [&] {
+    for (int i = 0; i < 10; ++i, std::this_thread::sleep_for(5ms)) EXPECT_TRUE(query.Ask(*client_).ok());
+  };
+  const std::jthread caller([&] {
+    thread_local const std::shared_ptr<void> kLast(nullptr, [&](void*) {
+      const std::vector<uint64_t> pattern(query.ids.size(), 7);
+      const std::vector reused(100, pattern);
+      ask();
+      EXPECT_EQ(std::ranges::count(reused, pattern), reused.size());
+    });
+    ask();
+  });
+}
+
 TEST_P(ReadPathTest, ARepeatedIdIsFetchedOnce) {
   Query query{{"b", std::vector<uint64_t>(500, 12)}, {"a", {}}, {"b", {12, 12}}};
   client_ = cluster_.Connect({.direct = true, .cache = false, .defences = false});
