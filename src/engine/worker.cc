@@ -13,7 +13,6 @@ struct Worker::Parts {
   Links links;
   PathChooser paths;
   BatchRunner runner;
-  RowFinder callers_finder;
 };
 
 Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop,
@@ -59,7 +58,7 @@ bool Worker::StartHere(std::vector<PendingLookup>& lookups) {
     if (!parts_) return Start(std::move(lookups));
     parts_->links.Prefetch();
     const ThreadLogHook* const callers_hook = std::exchange(thread_log_hook, &log_on_loop_);
-    RowFinder::lent = &parts_->callers_finder;
+    RowFinder::lent = &callers_finder_;
     parts_->runner.Start(std::move(lookups), Now());
     RowFinder::lent = nullptr;
     if (parts_->runner.HasNews() || parts_->paths.wants_other_peers()) {

@@ -75,6 +75,7 @@ class Worker final : private Links::Owner {
   std::shared_ptr<const std::vector<Peer>> peers_;
   bool advance_is_deferred_ = false;
   bool has_heard_ = false;  // from some peer, in this turn
+  RowFinder callers_finder_;
   Time tick_at_ = kNever;
   EventLoop::Timer timer_;
 };
