@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
+#include <new>
 
 #include "base/status.h"
 #include "model/caller_messages.h"
@@ -25,6 +27,18 @@ constexpr size_t kMaxAbandoned = 256;
 constexpr size_t kLargestBurst = 64;
 
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
+
+// The same call with only a `share` of its time, so that no server works on it past the deadline.
+Payload WithLessTime(const Payload& call, double share) try {
+  if (call.bytes.size() < sizeof(ShardCallHeader)) return call;
+  Buffer copy(call.bytes.size());
+  std::ranges::copy(call.bytes.span(), copy.data());
+  uint32_t& remaining_us = copy.as<ShardCallHeader>()->remaining_us;
+  if (remaining_us != 0) remaining_us = static_cast<uint32_t>(std::max(1.0, std::round(remaining_us * share)));
+  return std::move(copy).Freeze();
+} catch (const std::bad_alloc&) {
+  return call;
+}
 
 }  // namespace
 
@@ -420,7 +434,12 @@ void HedgedCaller::SendTo(Call& call, int candidate, Time now) {
                            .late_after = LateAfter(peer, bytes)});
   call.waiting_on_ |= Bit(candidate);
   call.asked_ |= Bit(candidate);
-  transport_.Send(id, attempts_made_, call.payload);
+  if (now <= call.started_ || call.deadline <= call.started_) {
+    transport_.Send(id, attempts_made_, call.payload);
+  } else {
+    const double share = Seconds(call.deadline - now) / Seconds(call.deadline - call.started_);
+    transport_.Send(id, attempts_made_, WithLessTime(call.payload, share));
+  }
   defences_ ? ScheduleHedge(call, peer, now) : Schedule(call, kNever);
 }
 

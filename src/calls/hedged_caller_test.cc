@@ -46,6 +46,8 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
 
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
     sent_.push_back({peer, attempt, payload.bytes.empty(), now_});
+    if (!payload.bytes.empty())
+      times_given_.push_back(Load<ShardCallHeader>(payload.bytes.data()).remaining_us);
   }
   void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
   bool LosesPackets(PeerId /*peer*/) const override { return loses_packets_; }
@@ -59,7 +61,8 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
     call.last_resorts = last_resorts_;
     call.siblings = siblings;
     call.awaits_first_dials = true;
-    call.payload = Bytes::Copy(AsBytes("call"));
+    const ShardCallHeader header{.remaining_us = static_cast<uint32_t>(deadline / 1us)};
+    call.payload = Bytes::Copy(std::as_bytes(std::span(&header, 1)));
     call.reply_bytes = reply_bytes_;
     call.wanted_by = call.deadline = now_ + deadline;
     caller_.Start(call, now_);
@@ -110,6 +113,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   bool loses_packets_ = false;
   Bytes reply_;
   std::vector<Sent> sent_;
+  std::vector<uint32_t> times_given_;  // in microseconds
   std::vector<PeerId> reconnected_;
   std::list<TestCall> calls_;
   HedgedCaller::Counters counters_;
@@ -147,6 +151,12 @@ TEST_F(HedgedCallerTest, TriesAllThreeWithinTheDeadlineAndIgnoresTheLosers) {
   ASSERT_THAT(Destinations(), ElementsAre(0, 1, 2));
   for (const int attempt : {2, 0, 1}) Reply(sent_[attempt]);
   EXPECT_EQ(call.outcome, Code::kOk);
+}
+
+TEST_F(HedgedCallerTest, AHedgeTellsItsPeerOnlyOfTheTimeThatIsLeft) {
+  Start();
+  Wait(3ms);
+  EXPECT_THAT(times_given_, ElementsAre(12'000, 9000));
 }
 
 TEST_F(HedgedCallerTest, SilenceEndsAtTheDeadline) {
