@@ -34,7 +34,8 @@ Payload WithLessTime(const Payload& call, double share) try {
   Buffer copy(call.bytes.size());
   std::ranges::copy(call.bytes.span(), copy.data());
   uint32_t& remaining_us = copy.as<ShardCallHeader>()->remaining_us;
-  if (remaining_us != 0) remaining_us = static_cast<uint32_t>(std::max(1.0, std::round(remaining_us * share)));
+  if (remaining_us != 0)
+    remaining_us = static_cast<uint32_t>(std::max(1.0, std::round(remaining_us * share)));
   return std::move(copy).Freeze();
 } catch (const std::bad_alloc&) {
   return call;
@@ -252,7 +253,10 @@ int HedgedCaller::Choose(const Call& call, Time now) {
     Standing standing = StandingOf(call.candidates[i], now);
     const bool lacks_the_rows =
         (call.ever_refused_by_ & Bit(i)) != 0 && call.last_refusal_.code() == Code::kVersionUnavailable;
-    any_in_reach |= standing < Standing::kSilent && !lacks_the_rows;
+    // Its connection may have lost a packet. Only a hedge goes by that, since hedges have a budget.
+    const bool is_stalled =
+        call.waiting_on_ != 0 && SilenceOf(peers_[call.candidates[i]], now) > call.deadline - call.started_;
+    any_in_reach |= standing < Standing::kSilent && !lacks_the_rows && !is_stalled;
     // However healthy it is, it would most likely refuse again.
     if ((call.ever_refused_by_ & Bit(i)) != 0 && standing != Standing::kOutOfReach)
       standing = Standing::kRefused;

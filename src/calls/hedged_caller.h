@@ -72,8 +72,8 @@ class HedgedCaller {
     virtual void OnEnd(const Status& outcome) = 0;
 
     std::span<const PeerId> candidates;  // best first
-    size_t last_resorts =
-        0;  // so many at the end are used only if the others are out of reach, or lack the rows
+    // So many at the end are used only if the others are out of reach, stalled, or lack the rows.
+    size_t last_resorts = 0;
     Payload payload;
     size_t reply_bytes = 0;  // by which its lateness is judged
     Time wanted_by;          // hedges leave early enough for this

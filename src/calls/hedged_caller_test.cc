@@ -376,6 +376,15 @@ TEST_F(HedgedCallerTest, ALastResortIsUsedOnlyWhenTheOthersAreOutOfReach) {
   EXPECT_THAT(Destinations(), ElementsAre(0, 1, 2));
 }
 
+TEST_F(HedgedCallerTest, AHedgeTakesALastResortOnceTheOthersHaveBeenSilentForAWholeDeadline) {
+  last_resorts_ = 1;
+  Start();
+  Wait(20ms);
+  Start();
+  Wait(5ms);
+  EXPECT_THAT(Destinations(), ElementsAre(0, 1, 0, 2));
+}
+
 TEST_F(HedgedCallerTest, ASilentPeerIsSentOneProbe) {
   UseUpTheBudget();
   Start(3s);
