@@ -25,9 +25,9 @@ namespace {
 
 constexpr size_t kWindowIds = 512;
 constexpr size_t kStride = 16;
-constexpr size_t kBucketsAhead = 64;  // IDs between FetchBucket and FindSlot.
-constexpr size_t kSlotsAhead = 64;    // IDs between FindSlot and the copy.
-constexpr size_t kBurstIds = 16;  // Few, so that memory is not idle while rows are checked.
+constexpr size_t kBucketsAhead = 64;      // IDs between FetchBucket and FindSlot.
+constexpr size_t kSlotsAhead = 64;        // IDs between FindSlot and the copy.
+constexpr size_t kBurstIds = 16;          // Few, so that memory is not idle while rows are checked.
 constexpr size_t kMostPackedBytes = 512;  // Of one table's extents and directory.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
