@@ -12,7 +12,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [batching](batching.md) | 2027-01-05 | One queue, and one call to a shard for a whole batch. | `src/engine/lookup_queue.h` | Stands; [the read policy](read-policy.md) sizes the batches |
 | [cost-of-a-row](cost-of-a-row.md) | 2027-01-05 | Replies stay in their buffers, and are copied once. | `src/batch` | Stands |
 | [version-floor](version-floor.md) | 2027-01-05 | Answers are handed over in version order. | `src/client/version_gate.h` | Stands |
-| [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands |
+| [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands for shard nodes |
+| [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/engine/lookup_queue.h` | Stands |
+| [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/engine/worker.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
 | [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
 | [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | `src/calls` | Stands |
@@ -41,6 +43,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | Stands |
 | [publishing-beside-lookups](publishing-beside-lookups.md) | 2027-01-08 | Catalogs are decoded and written below the serving threads' priority. | `src/shard/controller_link.h` | Stands |
 | [one-cache-for-all-readers](one-cache-for-all-readers.md) | 2027-01-07 | Routers learn what is hot, and tell clients. | `src/cache` | Stands |
+| [a-cache-that-pays](a-cache-that-pays.md) | 2027-01-08 | A quiet client caches only what saves much, or crowds a shard. | `src/cache/hot_list.h` | Stands |
 | [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/engine/cache_filler.h` | Stands |
 | [tracing-a-cut-over](tracing-a-cut-over.md) | 2027-01-07 | Clients prepare one by one and switch together; catalogs go out in turns. | `src/model/version_news.h`, `src/control/leader.h` | Stands, at [the leader's moment](one-moment-for-a-cut-over.md) |
 | [cut-over-grace](cut-over-grace.md) | 2027-01-07 | Servers tell of a version before they require it. | `src/model/version_news.h` | Stands, with [other times](one-moment-for-a-cut-over.md) |
