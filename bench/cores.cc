@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <cmath>
 #include <filesystem>
 
 #include "base/file.h"
@@ -34,20 +35,30 @@ Result<CoreSplit> CoreSplit::Make(const CoreList& all, uint32_t client_cores, ui
   return split;
 }
 
-std::optional<CoreCounts> CoreSplit::BetterFor(const CoreLoad& load, uint32_t router_count) const {
-  constexpr double kRoomForRouters = 1.4;  // They are few, and take over from one that is paused.
+std::optional<CoreCounts> CoreSplit::BetterFor(const CoreLoad& load, uint32_t router_count,
+                                               uint32_t nodes) const {
+  constexpr double kRoomForFew = 1.4;  // Routers, or a few large nodes, take over from one that has stopped.
   constexpr double kClearGain = 1.1, kIdle = 0.25;
   const CoreCounts now{static_cast<uint32_t>(clients.size()),
                        routers == servers ? 0 : static_cast<uint32_t>(routers.size())};
   const auto all = static_cast<uint32_t>(now.clients + now.routers + servers.size());
+  // Of the servers' work, on their fullest core. Many nodes even out.
+  const auto server_share = [&](uint32_t cores) {
+    if (nodes == 0 || nodes > 2 * all) return 1.0 / cores;
+    return (nodes > cores ? std::ceil(1.0 * nodes / cores) : 1 / std::floor(1.0 * cores / nodes)) *
+           kRoomForFew / nodes;
+  };
   const auto fullest = [&](CoreCounts counts) {
-    return std::max({load.clients / counts.clients, load.servers / (all - counts.clients - counts.routers),
-                     counts.routers == 0 ? 0 : kRoomForRouters * load.routers / counts.routers});
+    return std::max({load.clients / counts.clients,
+                     load.servers * server_share(all - counts.clients - counts.routers),
+                     counts.routers == 0 ? 0 : kRoomForFew * load.routers / counts.routers});
   };
   CoreCounts best = now;
-  const uint32_t step = now.routers == 0 ? all : router_count;
-  for (CoreCounts counts{.routers = step % all}; counts.routers < all; counts.routers += step) {
-    for (counts.clients = 1; counts.clients + counts.routers < all; ++counts.clients)
+  for (CoreCounts counts; counts.routers < all; ++counts.routers) {
+    if ((counts.routers == 0) != (now.routers == 0) ||
+        (counts.routers > 1 && counts.routers % router_count != 0))
+      continue;
+    for (counts.clients = all - counts.routers - 1; counts.clients > 0; --counts.clients)
       best = std::ranges::min(best, counts, {}, fullest);
   }
   return fullest(now) > std::max(kIdle, kClearGain * fullest(best)) ? std::optional(best) : std::nullopt;

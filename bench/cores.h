@@ -32,8 +32,9 @@ struct CoreSplit {
   static Result<CoreSplit> Make(const CoreList& all, uint32_t client_cores, uint32_t router_cores);
 
   // The split that leaves the fullest role the most room, if that is clearly more than this one leaves.
-  // Routers that have cores of their own get a multiple of `router_count`.
-  std::optional<CoreCounts> BetterFor(const CoreLoad& load, uint32_t router_count) const;
+  // Routers that have cores of their own get one in all, or a multiple of `router_count`. `nodes` is 0 if the
+  // servers are as many as their cores.
+  std::optional<CoreCounts> BetterFor(const CoreLoad& load, uint32_t router_count, uint32_t nodes = 0) const;
 };
 
 // The `index`th of `count` even shares of the cores. Shares overlap only if there are too few cores.

@@ -75,7 +75,9 @@ TEST(Layout, CoresGoToTheRoleThatLacksThem) {
   std::iota(cores.begin(), cores.end(), 0);
   const CoreSplit sheaf = *CoreSplit::Make(cores, 11, 2), peer = *CoreSplit::Make(cores, 5, 0);
   EXPECT_EQ(sheaf.BetterFor({4, 1.4, 6}, 2), CoreCounts(8, 4));
-  EXPECT_EQ(sheaf.BetterFor({4, 0, 7}, 2), CoreCounts(8, 2));
+  EXPECT_EQ(sheaf.BetterFor({4, 0, 7.5}, 2), CoreCounts(8, 1));
+  EXPECT_EQ(sheaf.BetterFor({8, 0.3, 5}, 2, 12), CoreCounts(11, 1));
+  EXPECT_EQ(sheaf.BetterFor({10, 0.3, 4}, 2, 3), CoreCounts(14, 1));
   EXPECT_EQ(sheaf.BetterFor({7, 0.8, 8}, 2), std::nullopt);
   EXPECT_EQ(sheaf.BetterFor({0.1, 0.3, 1}, 2), std::nullopt);
   EXPECT_EQ(peer.BetterFor({4.5, 0, 9}, 0), CoreCounts(8, 0));

@@ -242,8 +242,9 @@ class Benchmark {
     CoreLoad load{.clients = tally.costs.client_cpu_s / tally.duration_s};
     for (const auto& [role, seconds] : tally.costs.server_cpu_s)
       (role == "router" ? load.routers : load.servers) += seconds / tally.duration_s;
-    const std::optional<CoreCounts> better =
-        session_->layout().cores.BetterFor(load, session_->layout().routers);
+    const Layout& layout = session_->layout();
+    const std::optional<CoreCounts> better = layout.cores.BetterFor(
+        load, layout.routers, options_.system.is_sheaf() ? layout.shards * layout.replicas : 0);
     if (!better) return false;
     LogInfo("starting again with --client-cores ", better->clients, " --router-cores ", better->routers);
     options_.system.client_cores = better->clients;
