@@ -1625,6 +1625,17 @@ TEST_F(BatchRunnerTest, NorIsTheRefusalOfAVersionThatHasJustGone) {
   EXPECT_EQ(OwnLanesNode(), own);
 }
 
+TEST_F(BatchRunnerTest, AFewLookupsOfLargeCallsAreReasonToDialTheShards) {
+  Begin(LookupPath::kAuto, {.shards = kShards}, /*row_bytes=*/64);
+  for (int i = 0; i < 4; ++i) {
+    EXPECT_THAT(wanted_.back(), SizeIs(0));
+    Ask("wide", 4000, {.deadline = 1s});
+    Go();
+    AnswerAll();
+  }
+  EXPECT_THAT(wanted_.back(), SizeIs(kShards));
+}
+
 TEST_F(BatchRunnerTest, ALaneThatIsLeftKeepsItsConnectionsForAWhile) {
   Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
   const PeerId own = OwnLanesNode();

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
 constexpr int kBatchesToDecide = 16;
+// A batch counts once more for so much in each call, so that a fleet that starts does not flood its routers.
+constexpr size_t kCallBytesPerBatch = size_t{16} << 10;
 
 std::atomic<size_t> connections_wanted_in_process = 0;
 
@@ -158,7 +160,8 @@ BatchPath PathChooser::Choose(const VersionRoutes& version, const ByGroup<Demand
                                      options_.row_weight * static_cast<double>(demand[group].row_bytes));
     // A lookup of one ID is no reason to connect to many shards.
     int& paid = paid_lately_[group];
-    paid = std::clamp(paid + (pays && more_calls + 1 == shards.width ? 1 : -1), 0, kBatchesToDecide);
+    const auto weight = static_cast<int>(1 + (demand[group].row_bytes / shards.width / kCallBytesPerBatch));
+    paid = std::clamp(paid + (pays && more_calls + 1 == shards.width ? weight : -1), 0, kBatchesToDecide);
     if (!routers_serve || (paid == kBatchesToDecide && IsAffordable(version, group))) Want(version, group);
     const Survivors survivors = path.is_detour ? Survivors::kCount : Survivors::kIgnored;
     path.routed[group] = routers_serve && !((pays || path.is_detour) &&
