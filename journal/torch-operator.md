@@ -49,3 +49,5 @@ Dimensions are arguments of the operator, since a compiled graph would read past
 - Pooling bags of one ID looked like a free way to get unpooled rows, but 0 + -0 is 0. The mode `kNone` copies the bytes.
 - The guard against tracing read a private flag of `fx`, and took its absence for "not tracing". PyTorch 2.14 has no such flag, so rows were frozen in again, silently.
   Only running the tests on a second release showed it. A missing name now costs a walk of the stack.
+- Making proxies in the module looked enough for `fx`. But unpickling a graph traces it again, and by then the module is gone, so a lookup of constant IDs kept its rows.
+  Of 66 pairs of two ways to copy or compile, 6 did. The function and the operator that graphs name now make the proxy themselves.

@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import Tensor
-from torch.fx.experimental.proxy_tensor import get_proxy_mode
+from torch.fx.experimental import proxy_tensor
 
 from sheaf._tracing import fx_tracer
 from sheaf.client import DEFAULT_DEADLINE_MS, POOL_MODES, PoolMode
@@ -86,7 +86,7 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         """
         dims = self._dims
         if not torch.jit.is_scripting():
-            values, dims = self._prepare(values)
+            dims = self._fixed_dims()
         found = _lookup(
             values,
             lengths,
@@ -102,13 +102,10 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         statuses = {name: found[3 + 2 * i] for i, name in enumerate(self._names)}
         return Output(embeddings, statuses, found[0], found[1])
 
-    def _prepare(self, values: Tensor) -> tuple[Tensor, list[int]]:
+    def _fixed_dims(self) -> list[int]:
         if torch.compiler.is_compiling():
-            return values, self._dims or list(_ask_dims(self._source, self._model, self._tables))
-        if (tracer := fx_tracer()) and not get_proxy_mode():
-            # torch.fx would run a lookup of constant IDs at once, and keep its rows.
-            values = tracer.proxy(tracer.create_arg(values))
-        return values, self.__prepare_scriptable__()._dims
+            return self._dims or list(_ask_dims(self._source, self._model, self._tables))
+        return self.__prepare_scriptable__()._dims
 
     def __prepare_scriptable__(self) -> "Embeddings":
         if not self._dims:
@@ -144,6 +141,18 @@ def _ask_dims(source: str, model: str, tables: str) -> tuple[int, ...]:
     return tuple(dims)
 
 
+def _proxy_of_constant(tensor: Tensor) -> Any:
+    """None, unless torch.fx is tracing and would run a lookup of such constants at once, and keep its rows.
+
+    It also traces a graph again when that is unpickled.
+    """
+    tracer = None if torch.compiler.is_compiling() else fx_tracer()
+    # make_fx records every operator, but the subclass of its tracer that unpickles does not.
+    if not tracer or type(tracer).__module__ == proxy_tensor.__name__ or not isinstance(tensor, Tensor):
+        return None
+    return tracer.proxy(tracer.create_arg(tensor))
+
+
 def _lookup(
     values: Tensor,
     lengths: Tensor,
@@ -155,6 +164,10 @@ def _lookup(
     dims: list[int],
     deadline_us: int,
 ) -> list[Tensor]:
+    if not torch.jit.is_scripting():
+        proxy = _proxy_of_constant(values)
+        if proxy is not None:
+            return _lookup(proxy, lengths, weights, source, model, tables, modes, dims, deadline_us)
     # A compiler may fold or merge a function of its inputs, but not a write.
     moment = torch.empty(1, dtype=torch.float32, device="cpu")
     torch.ops.sheaf.now(moment)
@@ -165,6 +178,16 @@ def _lookup(
 
 
 torch.fx.wrap(torch.fx.has_side_effect(_lookup))
+
+
+def _call_operator(moment: Tensor, *others: Any, **named: Any) -> Any:
+    """For exported graphs, which name the operator and not _lookup()."""
+    proxy = _proxy_of_constant(moment)
+    return _dispatch(moment if proxy is None else proxy, *others, **named)
+
+
+_operator = torch.fx.has_side_effect(torch.ops.sheaf.lookup.default)
+_dispatch, _operator._op = _operator._op, _call_operator
 
 
 def _shapes_of_lookup(

@@ -81,6 +81,10 @@ def exported(model: torch.nn.Module, strict: bool = False) -> Any:
     return torch.export.export(model, BATCH, dynamic_shapes=any_size, strict=strict)
 
 
+def pickled(model: torch.nn.Module) -> Any:
+    return pickle.loads(pickle.dumps(model))
+
+
 def ahead_of_time(model: Ranker) -> Any:
     package = torch._inductor.aoti_compile_and_package(exported(model), package_path="ranker.pt2")
     return torch._inductor.aoti_load_package(package)
@@ -88,13 +92,16 @@ def ahead_of_time(model: Ranker) -> Any:
 
 COMPILERS: dict[str, Callable[[Ranker], Any]] = {
     "deepcopy": copy.deepcopy,
-    "pickle": lambda model: pickle.loads(pickle.dumps(model)),
+    "pickle": pickled,
     "script": torch.jit.script,
     "frozen_script": lambda model: torch.jit.optimize_for_inference(torch.jit.script(model)),
     "frozen_trace": lambda model: torch.jit.freeze(torch.jit.trace(model, BATCH)),
     "fx": torch.fx.symbolic_trace,
     "scripted_fx": lambda model: torch.jit.script(torch.fx.symbolic_trace(model)),
     "make_fx": lambda model: make_fx(model)(*BATCH),
+    "pickled_fx": lambda model: pickled(torch.fx.symbolic_trace(model)),
+    "pickled_make_fx": lambda model: pickled(make_fx(model)(*BATCH)),
+    "fx_twice": lambda model: torch.fx.symbolic_trace(torch.fx.symbolic_trace(model)),
     "export": lambda model: exported(model).run_decompositions().module(),
     "strict_export": lambda model: exported(model, strict=True).module(),
     "compile": lambda model: torch.compile(model, backend="aot_eager"),
