@@ -298,7 +298,7 @@ Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Tra
   }
   const Planner planner(tables, traffic, options);
   const Choice choice = planner.Choose();
-  const bool keeps = !getenv("PL") && current && planner.Keeps(*current, tables, choice);
+  const bool keeps = current && planner.Keeps(*current, tables, choice);
   Plan plan = keeps ? *current : choice.plan;
   if (!keeps) {
     for (TableEntry& table : tables) table.laned = false;

@@ -98,6 +98,7 @@ TEST(PlannerTest, TablesOfManyWidthsLeaveARouterFewShardsToCall) {
   const PlannedPlacement planned = heavy.Planned({.shards = 60});
   EXPECT_EQ(planned.plan.lanes, 2);
   EXPECT_LE(planned.estimate.calls, 30);
+  EXPECT_LT(planned.estimate.cost, 37);
   EXPECT_LE(planned.estimate.batch_fanout, 31);
   EXPECT_EQ(LanedCount(planned), 38);
   EXPECT_LT(planned.estimate.largest_shard_ratio, 2);
