@@ -28,6 +28,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
 | [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | `src/engine/path_chooser.h` | Replaced by [the mixed path](one-read-call.md) |
+| [holding-back](holding-back.md) | 2027-01-08 | Clients hold back only for lasting overload, and judge calls by their size. | `src/calls/throttle.h` | Stands |
+| [few-large-nodes](few-large-nodes.md) | 2027-01-08 | Queues put hedges off, and readers leave a crowded replica by chance. | `src/calls/peer_queue.h` | Stands |
 | [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | `src/calls` | Rules replaced by [the read policy](read-policy.md) |
 | [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | `src/engine/lookup_queue.h` | Revised by [the read policy](read-policy.md) |
 | [quiet-clients-overload](quiet-clients-overload.md) | 2027-01-06 | Quiet clients save few hedges. | `src/calls/hedge_budget.h` | Revised by [the read policy](read-policy.md) |
