@@ -521,6 +521,17 @@ TEST_F(ThreeRoutersTest, TheTimingNamesThePeerThatWasHedgedAgainstAndOnlyIfAsked
   EXPECT_EQ(plain.answer->timing(), nullptr);
 }
 
+TEST_F(ThreeRoutersTest, TheTimingsTotalCoversItsWaitsThoughTheTurnBeganEarlier) {
+  const Asked& timed = Ask("wide", kIds, {.deadline = 3s, .timing = true});
+  now_ += 3ms;
+  Go();
+  now_ -= 1ms;
+  AnswerAll();
+  ASSERT_EQ(timed.code(), Code::kOk);
+  EXPECT_EQ(timed.answer->timing()->queued, 3ms);
+  EXPECT_EQ(timed.answer->timing()->total, 3ms);
+}
+
 TEST_F(ThreeRoutersTest, APartDoesNotEndTheWaitForAHedge) {
   const Asked& asked = AskForAnyPart();
   Wait(100ms);

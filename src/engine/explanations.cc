@@ -112,6 +112,8 @@ LookupTiming TimingOf(const PendingBatch& batch, const PendingBatch::Entry& entr
       .total = Microseconds(now - entry.lookup.arrived) * 1us,
       .queued = Microseconds(batch.started() - entry.lookup.arrived) * 1us,
       .server_queued = (int64_t{std::max(waited_us, router.queued_us)} + router.node_waited_us) * 1us};
+  // `now` may be the start of the turn, and so earlier than the calls or the reply.
+  timing.total = std::max(timing.total, timing.queued + timing.server_queued);
   const CallExplainer explainer(batch.context().caller);
   std::vector<bool> is_needed(batch.calls().size());
   batch.rows().AnyCallOf(entry.member, [&](uint32_t number) {
