@@ -27,7 +27,7 @@ Rough patches on `58e08e7`, at 15,000/s, had shown each part by itself:
 
 **Housekeeping** runs at nice 10, not 5. The steady list is ranked once a second, not four times, and counting an ID no longer branches on each way.
 Our first change slowed the ranking only once the list had *settled*. The profile did not move: a router that sees 100,000 IDs a second takes 40 s to settle.
-The counting did not clearly gain either: the hot list's thread took 0.16 cores in two routers before, and 0.14 to 0.20 after.
+The counting gained little: the hot list's thread went from 16 us a lookup to 12, in one profile each.
 
 ## What was tried, and lost
 

@@ -18,7 +18,10 @@ u32 Shard(u64 key) { return (key >> 32) * kWidth >> 32; }
 [[gnu::noinline]] void Branch(const u64* keys, u64 m) {
   for (u32 i = 0; i < kIds; ++i) {
     const u32 e = std::exchange(seen[keys[i] * m >> 54], i);
-    if ((e < i) & (keys[std::min(e, i)] == keys[i])) { refs[i] = refs[e]; continue; }
+    if ((e < i) & (keys[std::min(e, i)] == keys[i])) {
+      refs[i] = refs[e];
+      continue;
+    }
     u64& c = cursors[Shard(keys[i])];
     refs[i] = std::exchange(c, c + kStep);
   }
@@ -49,7 +52,10 @@ template <u32 kAhead>
 [[gnu::noinline]] void Ahead(const u64* keys, u64 m) {
   for (u32 i = 0; i + kAhead <= kIds; i += kAhead) {
     u64 slot[kAhead];
-    for (u32 j = 0; j < kAhead; ++j) { slot[j] = keys[i + j] * m >> 54; asm volatile("" : "+r"(slot[j])); }
+    for (u32 j = 0; j < kAhead; ++j) {
+      slot[j] = keys[i + j] * m >> 54;
+      asm volatile("" : "+r"(slot[j]));
+    }
     for (u32 j = 0; j < kAhead; ++j) firsts[i + j] = std::exchange(seen[slot[j]], i + j);
   }
   for (u32 i = 0; i < kIds; ++i) {
@@ -58,7 +64,10 @@ template <u32 kAhead>
   }
   for (u32 i = 0; i + kAhead <= kIds; i += kAhead) {
     u64 shard[kAhead];
-    for (u32 j = 0; j < kAhead; ++j) { shard[j] = Shard(keys[i + j]); asm volatile("" : "+r"(shard[j])); }
+    for (u32 j = 0; j < kAhead; ++j) {
+      shard[j] = Shard(keys[i + j]);
+      asm volatile("" : "+r"(shard[j]));
+    }
     for (u32 j = 0; j < kAhead; ++j) {
       u64& c = cursors[shard[j]];
       refs[i + j] = std::exchange(c, c + (kStep & -u64(firsts[i + j] == 0)));
@@ -72,7 +81,11 @@ int main() {
     std::vector<u64> keys(kIds * 600);
     for (size_t i = 0; i < keys.size(); ++i)
       keys[i] = i % kIds && int(random() % 100) < percent ? keys[i - 1 - random() % (i % kIds)] : random();
-    for (const auto& [name, run] : {std::pair("branch", &Branch), {"one pass", &OnePass}, {"three passes", &ThreePasses}, {"ahead 4", &Ahead<4>}, {"ahead 8", &Ahead<8>}}) {
+    for (const auto& [name, run] : {std::pair("branch", &Branch),
+                                    {"one pass", &OnePass},
+                                    {"three passes", &ThreePasses},
+                                    {"ahead 4", &Ahead<4>},
+                                    {"ahead 8", &Ahead<8>}}) {
       double best = 1e9;
       for (int round = 0; round < 50; ++round) {
         const auto start = std::chrono::steady_clock::now();

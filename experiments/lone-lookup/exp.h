@@ -8,7 +8,10 @@
 #include <unistd.h>
 namespace xp {
 struct Shared {
-  struct { char name[28]; volatile int value; } switches[128];
+  struct {
+    char name[28];
+    volatile int value;
+  } switches[128];
   unsigned long counts[16][256];  // histograms; the first is of lookups' latencies
 };
 inline Shared* Get() {
@@ -25,13 +28,22 @@ inline Shared* Get() {
 }
 inline const volatile int* Slot(const char* name) {
   static const int unset = -1;
-  for (auto& one : Get()->switches) if (strcmp(one.name, name) == 0) return &one.value;
+  for (auto& one : Get()->switches)
+    if (strcmp(one.name, name) == 0) return &one.value;
   return &unset;
 }
 // In steps of 50 us.
 inline void Count(int which, long ns) {
-  __atomic_fetch_add(&Get()->counts[which][ns < 0 ? 0 : ns / 50000 > 255 ? 255 : ns / 50000], 1, __ATOMIC_RELAXED);
+  __atomic_fetch_add(&Get()->counts[which][ns < 0             ? 0
+                                           : ns / 50000 > 255 ? 255
+                                                              : ns / 50000],
+                     1, __ATOMIC_RELAXED);
 }
 }  // namespace xp
-#define XP(name, usual) ([](int d) { static const volatile int* s = ::xp::Slot(name); const int v = *s; return v < 0 ? d : v; }(usual))
+#define XP(name, usual)                              \
+  ([](int d) {                                       \
+    static const volatile int* s = ::xp::Slot(name); \
+    const int v = *s;                                \
+    return v < 0 ? d : v;                            \
+  }(usual))
 #endif

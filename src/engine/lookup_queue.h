@@ -12,11 +12,10 @@
 namespace sheaf {
 
 // 1. A batch leaves when it is full, or one cycle after the last one left. The cycle is as long as its
-// lookups
-//    say that they would gladly wait, or twice that while batches gather several. Their mean counts, so a
-//    hurried one does not undo the merging for all. While others are in flight it is at least a short window.
-//    No lookup waits for company for over a fifth of its time. With one queue for all threads, a batch fills
-//    as many times faster as there are threads.
+//    lookups say that they would gladly wait, or twice that while batches gather several. Their mean counts,
+//    so a hurried one does not undo the merging for all. While others are in flight it is at least a short
+//    window. No lookup waits for company for over a fifth of its time. With one queue for all threads, a
+//    batch fills as many times faster as there are threads.
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
 //    with each lookup that uses nearly all its time, and grows with each that does not.
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
