@@ -66,6 +66,23 @@ The first is `sheaf-read-sim --shards 4 --shard-machines 12 --wake-us 20 --ranke
 
 No policy gives back a dead replica's cores, so nodes may be at most about 60% busy. `sheaf plan` sizes them so.
 
+## The last 1%
+
+On real sockets, on Zen 3, `a97f027` at 4 x 3 still **failed** a full run at 16,000 requests/s, with 98.97% on time and the cores 58% busy. We suspected the hedge budget.
+In the simulation, with nodes 55% busy and each core taken away for up to 5 ms twenty times a second, three seeds:
+
+| | Missed, % | Nodes' CPU, us |
+|---|---|---|
+| Only the pauses; one seed | 0.02 | 154 |
+| All the trouble | 0.59 | 153 |
+| And a hedge that saved its call is refunded | 1.08 | 153 |
+| Or queues put a hedge off for at most three fifths of the time | 0.63 | 153 |
+| Or each node has two threads, on the same 12 cores | 0.03 | 162 |
+| Or four | 0 | 174 |
+
+So it is not the budget. By our reading it is a pause of one of two survivors, which asks 170% of the last one's core. Threads let it use its neighbours' idle time. That was not timed on sockets.
+With one shard the budget does run out, since pauses alone take two thirds of it: refunds cut the misses from 0.24% to 0.11.
+
 ## Left open
 
 - A pause of one of two survivors overloads the other, whatever the clients do. Clients that could move between lanes would share a death among more nodes.

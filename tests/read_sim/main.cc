@@ -33,7 +33,8 @@ Status Run(const Flags& flags) {
       {"none", Trouble::kNone},     {"plain", Trouble::kPlain},
       {"gusty", Trouble::kGusty},   {"silent-shard", Trouble::kSilentShard},
       {"surge", Trouble::kSurge},   {"doubt", Trouble::kDoubt},
-      {"stalls", Trouble::kStalls}, {"death", Trouble::kDeath}};
+      {"stalls", Trouble::kStalls}, {"death", Trouble::kDeath},
+      {"pauses", Trouble::kPauses}};
   if (!paths.contains(flags.path) || !troubles.contains(flags.trouble))
     return Error(Code::kInvalidArgument, "no such path or trouble; see --help");
   Scenario scenario = flags.scenario;
@@ -80,11 +81,13 @@ int main(int argc, char** argv) {
       .Option("--path", &flags.path, "auto, routers or direct")
       .Option("--plain-plan", &flags.scenario.plain_plan, "Hash every table over all the shards")
       .Option("--router-lag-us", &flags.router_lag_us, "Added to all that a router sends")
-      .Option("--trouble", &flags.trouble, "none, plain, gusty, silent-shard, surge, doubt, stalls or death")
+      .Option("--trouble", &flags.trouble,
+              "none, plain, gusty, silent-shard, surge, doubt, stalls, death or pauses")
       .Option("--stall-ms", &flags.stall_ms, "How long each of the stalls is")
       .Option("--gusts", &flags.scenario.gusts, "Let the load come in gusts")
       .Option("--mixed-sizes", &flags.scenario.mixed_sizes, "Make half of the lookups tiny, and a few large")
       .Option("--large", &flags.scenario.large, "How many times the usual size those are")
+      .Option("--jitter", &flags.scenario.jitter, "Take shard machines away often, for a few ms")
       .Option("--hiccups", &flags.scenario.hiccups, "Stop a server's processor twice a second")
       .Option("--surge", &flags.scenario.surge, "How many times the load a surge is")
       .Option("--deadline-ms", &flags.deadline_ms, "Of each lookup")

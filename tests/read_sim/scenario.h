@@ -28,6 +28,8 @@ enum class Trouble : uint8_t {
   kStalls,
   // In the middle of the run the first replica of shard 0 is killed, and is silent while its memory is freed.
   kDeath,
+  // Only the pauses of replicas that kPlain has.
+  kPauses,
 };
 
 // 60 shards of three replicas. A lookup stands for 4,000 rows of 64 bytes from one of three lanes of ten
@@ -56,6 +58,7 @@ struct Scenario {
   bool gusts = false;
   bool mixed_sizes = false;  // half of the lookups are tiny, and one in twenty is `large` times the usual
   uint32_t large = 5;
+  bool jitter = false;   // twenty times a second, each shard machine does something else for up to 5 ms
   bool hiccups = false;  // twice a second, a server's processor stops for 15 to 50 ms
   // News of versions travels, and servers need a Leader's leases. Otherwise every server knows at once.
   bool leases = false;

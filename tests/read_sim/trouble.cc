@@ -43,9 +43,13 @@ class Schedule {
   const sim::LifeHandle life_ = sim::NewLife("trouble");
 };
 
-void AddPlain(Schedule& plan, World& world) {
+void AddPauses(Schedule& plan, World& world) {
   for (Duration time = 100ms; time < world.scenario.length; time += 250ms)
     plan.Pause(time, plan.Below(world.nodes.size()));
+}
+
+void AddPlain(Schedule& plan, World& world) {
+  AddPauses(plan, world);
   plan.Pause(plan.Percent(10), world.simulator.Pick(world.catalog->routes.routers));
   const PeerId victim = plan.AnyReplicaOf(0);
   Process& process = plan.ProcessOf(victim);
@@ -80,12 +84,22 @@ void AddStalls(Schedule& plan, const World& world) {
   }
 }
 
+void Occupy(Schedule& plan, Machine& core, Duration time, Duration length) {
+  plan.At(time,
+          [&core, length] { core.Run(sim::NewLife("other work"), [&core, length] { core.Spend(length); }); });
+}
+
 void AddHiccups(Schedule& plan, World& world) {
   for (Duration time = 200ms; time < world.scenario.length; time += 500ms) {
     Machine& core = world.MachineAt(plan.Below(world.scenario.shard_machines + world.scenario.routers));
-    plan.At(time, [&core, length = world.simulator.Between(15ms, kPause)] {
-      core.Run(sim::NewLife("hiccup"), [&core, length] { core.Spend(length); });
-    });
+    Occupy(plan, core, time, world.simulator.Between(15ms, kPause));
+  }
+}
+
+void AddJitter(Schedule& plan, World& world) {
+  for (uint32_t machine = 0; machine < world.scenario.shard_machines; ++machine) {
+    for (Duration time = 0ms; (time += world.simulator.Between(0ms, 100ms)) < world.scenario.length;)
+      Occupy(plan, world.MachineAt(machine), time, world.simulator.Between(0ms, 5ms));
   }
 }
 
@@ -97,11 +111,13 @@ void ScheduleTrouble(World& world) {
   if (trouble == Trouble::kPlain || trouble == Trouble::kGusty) AddPlain(plan, world);
   if (trouble == Trouble::kGusty) AddGray(plan, world);
   if (trouble == Trouble::kDoubt) AddDoubt(plan, world);
+  if (trouble == Trouble::kPauses) AddPauses(plan, world);
   if (trouble == Trouble::kStalls) AddStalls(plan, world);
   if (trouble == Trouble::kDeath) {
     plan.Pause(plan.Percent(50), 0, 2 * kPause);
     plan.Kill(plan.Percent(50) + kPause, 0);
   }
+  if (world.scenario.jitter) AddJitter(plan, world);
   if (world.scenario.hiccups) AddHiccups(plan, world);
   if (trouble != Trouble::kSilentShard) return;
   for (PeerId node = world.nodes.size() - World::kReplicas; node < world.nodes.size(); ++node)
