@@ -42,9 +42,18 @@ The first delta's worst second had no such faults. There the serving threads ros
 - **Fewer rounds.** We expected spare ones, and found none. Finished parts and the proposal are already kept from the nodes. The three that remain reserve memory, seal and publish, and each waits for the answers to the last.
 - **Fresh memory,** though it is the largest item. A node takes 5.5 MB for a delta and 45 MB for the rebuild, which is just the new rows and index. Their price is this machine's, whose host takes free pages back.
   Keeping 125 MB a node halved the rebuild's loaders, from 30 core-seconds to 15, and made it visible after 9.9 s in place of 15.8. But the peak rose from 19 GB to 25, and retired versions are promised to give their memory back.
-  [`MADV_FREE`](../experiments/publish-cost/lazy-free.patch) lets the kernel take it at need, but leaves it in the resident size too. That was built, and not timed: a small node's later rebuilds took no fresh memory, but it rested at 131 MiB in place of 89.
+  [`MADV_FREE`](../experiments/publish-cost/lazy-free.patch) lets the kernel take it at need, but leaves it in the resident size too. That was built: a small node's later rebuilds took no fresh memory, but it rested at 131 MiB in place of 89.
   Keeping it for a minute would help only a benchmark that rebalances just before it rebuilds.
-- **The round that seals a delta.** Its loaders all run together, and 15 at nice 15 weigh half as much as a serving thread. [A round three times as long](../experiments/publish-cost/longer-seal-round.patch) was built, and not timed.
+- **The round that seals a delta.** Its loaders all run together, and 15 at nice 15 weigh half as much as a serving thread. [A round three times as long](../experiments/publish-cost/longer-seal-round.patch) was built.
   Lengthening all rounds had gained nothing once the catalogs had low priority: a p99 of 7.3 ms against 7.1.
 - **The second checksum of a rebuild's rows,** which is 2% of it. It is what shows that the index was built from sound IDs.
 - **The publisher.** Two fifths of it is the kernel's copy into three sockets, and the rest is flat.
+
+The two patches were timed together, and not apart: alternating full runs at 11,500 requests/s on Zen 3, where an earlier build's probe had passed 12,990. All six failed.
+
+| | On time, % | Worst cut-over, % | The rebuild is visible after, s |
+|---|---|---|---|
+| Without | 97.97, 95.03, 95.61 | 93.6, 85.1, 88.8 | 14.5, 11.9, 15.8 |
+| With both | 98.83, 77.37, 97.57 | 96.9, 74.5, 92.0 | 12.8, 28.5, 11.5 |
+
+The host withheld 0.23 cores in the worst run. That hints at a gain and does not show one, so neither is used. Either way, the misses peak 1 to 4 s after a publish begins.
