@@ -24,3 +24,12 @@ The quarter is a judgement, not a measured break-even. By CPU alone a cold cache
 ## What it costs
 
 Nodes serve 13% more rows of `kestrel`. The gather went from 150 us to 166 in two profiles in a row. `cache_hit_share` falls from 12% to 0.1%.
+
+## Storms are still blunted
+
+`storm`, with 20 rankers that call the shards directly, at 2,000/s for 15 s with no trouble. One run each. The earlier rule was not run beside them.
+
+| The busiest shard, over the mean | Whole run | Worst second |
+|---|---|---|
+| No cache | 5.23 | 8.48 |
+| This rule | 1.07 | 1.75 |

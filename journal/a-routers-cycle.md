@@ -67,3 +67,16 @@ Two routers, 13,000/s, us a lookup. The floor takes 6 us for each end of a warm 
 | All | 125 | 23 |
 
 Most of it is for each batch, not for each ID, so it falls with the rate: 98 us at 17,000/s. The next step would be fewer wide shards. Memory allows 22, but the planner keeps 28 or more, so that a new table of any size fits.
+
+## Full runs
+
+`kestrel`, with all of that day's changes so far. One run each, on the data that was used for tuning, and not alternated with the earlier build. No answer was wrong, and none was void.
+
+| Build | Rate | Gate | On time | Worst cut-over | p50, ms | CPU, us |
+|---|---|---|---|---|---|---|
+| Before the client's last changes; profiled | 17,000 | Failed | 96.65% | 88.05% | 4.1 | 1,159 |
+| `a4f90fa` | 15,000 | Passed | 99.88% | 99.63% | 3.0 | 1,032 |
+| `a4f90fa` | 17,000 | Passed | 99.54% | 99.32% | 3.2 | 980 |
+
+No higher rate was tried. **The aim of 24,000 was not reached:** it needs about 700 us. In both runs that passed, the worst 0.1 s came as a router paused, and missed 24 and 29%.
+A router is about 80% busy, so one probably cannot take the other's calls.
