@@ -25,6 +25,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [quantised-rows](quantised-rows.md) | 2027-01-08 | PyTorch's packed rows are element types, round as they do there, and are never guessed. | `src/batch/lanes.h`, `src/input/quantised.h` | Stands |
 | [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
+| [cold-calls](cold-calls.md) | 2027-01-08 | A quiet connection prefetches its TLS state, and OpenSSL stays. | `src/net` | Stands |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
 | [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | `src/engine/path_chooser.h` | Replaced by [the mixed path](one-read-call.md) |

@@ -77,6 +77,7 @@ class Ranker {
          std::span<char*> addresses)
       : ids_(ids), period_(period), counts_(counts), answer_(addresses.size() * ids * (row_bytes + 1)) {
     loop_.Call([&] {
+      if (getenv("SMALL_PAGES") == nullptr) Bytes::UseHugePage();
       for (const char* address : addresses) {
         nodes_.push_back(
             *Connection::Dial(loop_, address, security,

@@ -54,37 +54,6 @@ void FreeContext(SSL_CTX* context) {
   EndOpenSslLoan();
 }
 
-// Reads pieces as one text. A record costs as much as copying many kilobytes, so none ends with its piece.
-class Joiner {
- public:
-  explicit Joiner(std::span<const ByteSpan> pieces) : pieces_(pieces) {}
-
-  // The next `most` bytes, which must be left, or some full records of them. They last until the next call.
-  ByteSpan Next(size_t most) {
-    if (Run() >= most) return Take(most);
-    if (Run() >= kRecordBytes) return Take(Run() / kRecordBytes * kRecordBytes);
-    joined_ = Buffer(std::min(most, kRecordBytes));
-    for (std::span<std::byte> room = joined_.span(); !room.empty();) {
-      const ByteSpan part = Take(std::min(room.size(), Run()));
-      std::memcpy(room.data(), part.data(), part.size());
-      room = room.subspan(part.size());
-    }
-    return joined_.span();
-  }
-
- private:
-  // How many of the next bytes lie together.
-  size_t Run() {
-    for (; rest_.empty(); pieces_ = pieces_.subspan(1)) rest_ = pieces_.front();
-    return rest_.size();
-  }
-  ByteSpan Take(size_t size) { return std::exchange(rest_, rest_.subspan(size)).first(size); }
-
-  std::span<const ByteSpan> pieces_;
-  ByteSpan rest_;  // of the piece before those
-  Buffer joined_;
-};
-
 }  // namespace
 
 std::string TakeTlsError() {
@@ -132,19 +101,10 @@ int TlsStream::ReadInput(BIO* bio, char* to, size_t wanted, size_t* taken) {
   return 1;
 }
 
-void TlsStream::Keep(ByteSpan sealed) {
-  if (sealed.empty()) return;
-  output_.Resize(output_.size() + sealed.size());
-  std::memcpy(output_.data() + output_.size() - sealed.size(), sealed.data(), sealed.size());
-}
-
 int TlsStream::WriteOutput(BIO* bio, const char* from, size_t size, size_t* written) try {
-  auto& self = *static_cast<TlsStream*>(BIO_get_data(bio));
-  const ByteSpan record = AsBytes({from, size});
-  const ByteSpan earlier = self.output_.span().subspan(self.output_sent_);
-  const size_t sent = self.outlet_ != nullptr ? (*self.outlet_)(std::array{earlier, record}) : 0;
-  self.output_sent_ += std::min(sent, earlier.size());
-  self.Keep(record.subspan(sent - std::min(sent, earlier.size())));
+  Buffer& output = static_cast<TlsStream*>(BIO_get_data(bio))->output_;
+  output.Resize(output.size() + size);
+  std::memcpy(output.data() + output.size() - size, from, size);
   *written = size;
   return 1;
 } catch (const std::bad_alloc&) {
@@ -196,6 +156,7 @@ Result<bool> TlsStream::Handshake() {
   ERR_clear_error();
   reads_without_data_ = 0;
   const int result = SSL_do_handshake(ssl_);
+  footprint_.Learn(ssl_);
   if (result == 1) EndOpenSslLoan();
   if (result == 1 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return result == 1;
   if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER) {
@@ -250,7 +211,8 @@ Result<size_t> TlsStream::Read(std::span<std::byte> space) {
   return Failure();
 }
 
-Status TlsStream::Write(std::span<const ByteSpan> pieces, const Outlet& outlet) {
+// A record costs as much as copying many kilobytes, so short pieces are joined to their neighbours.
+Status TlsStream::Write(std::span<const ByteSpan> pieces) {
   if (IsOpenSslGone()) return OpenSslGoneError();
   size_t total = 0;
   for (const ByteSpan piece : pieces) total += piece.size();
@@ -260,28 +222,34 @@ Status TlsStream::Write(std::span<const ByteSpan> pieces, const Outlet& outlet) 
     records_under_key_ = records;
     if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return Failure();
   }
-  if (total > kRecordBytes) {
-    const size_t before = output_.size();
-    output_.Resize(before + total + (records * kRecordOverhead));
-    output_.Resize(before);
-  }
-  for (Joiner joiner(pieces); total > 0;) {
-    // The last record is a full one, since it is not copied.
-    const ByteSpan text = joiner.Next(total > kRecordBytes ? total - kRecordBytes : total);
-    total -= text.size();
-    if (total == 0 && outlet) outlet_ = &outlet;
-    size_t written = 0;
-    const int result = SSL_write_ex(ssl_, text.data(), text.size(), &written);
-    outlet_ = nullptr;
-    if (result != 1) return Failure();
+  const size_t before = output_.size();
+  output_.Resize(before + total + (records * kRecordOverhead));
+  output_.Resize(before);
+
+  std::array<std::byte, kRecordBytes> joined;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  size_t filled = 0;
+  for (ByteSpan piece : pieces) {
+    while (!piece.empty()) {
+      size_t size = piece.size() == total ? total : piece.size() / kRecordBytes * kRecordBytes;
+      if (filled == 0 && size > 0) {
+        SHEAF_TRY(WriteRecords(piece.first(size)));
+      } else {
+        size = std::min(piece.size(), kRecordBytes - filled);
+        std::memcpy(joined.data() + filled, piece.data(), size);
+        filled += size;
+        if (filled == kRecordBytes || size == total)
+          SHEAF_TRY(WriteRecords({joined.data(), std::exchange(filled, 0)}));
+      }
+      piece = piece.subspan(size);
+      total -= size;
+    }
   }
   return {};
 }
 
-Bytes TlsStream::TakeOutput() {
-  const Buffer output = std::exchange(output_, {});
-  const size_t sent = std::exchange(output_sent_, 0);
-  return sent < output.size() ? output.Share(sent, output.size() - sent) : Bytes();
+Status TlsStream::WriteRecords(ByteSpan text) {
+  size_t written = 0;
+  return SSL_write_ex(ssl_, text.data(), text.size(), &written) == 1 ? Status() : Failure();
 }
 
 }  // namespace sheaf

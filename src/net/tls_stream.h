@@ -2,13 +2,13 @@
 // records takes one system call.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <span>
 #include <string>
 
 #include "base/bytes.h"
 #include "net/grant.h"
+#include "net/tls_footprint.h"
 
 struct ssl_st;
 struct ssl_ctx_st;
@@ -22,9 +22,6 @@ std::string TakeTlsError();
 // Not thread-safe: reading and writing share their state. Any failure is final.
 class TlsStream {
  public:
-  // Sends what it can of the pieces at once, and says how many bytes that was.
-  using Outlet = std::function<size_t(std::span<const ByteSpan> pieces)>;
-
   // With the protocol's settings, and no certificates yet.
   static Result<std::shared_ptr<ssl_ctx_st>> NewContext();
   static Result<std::unique_ptr<TlsStream>> Start(ssl_ctx_st* context, bool is_server);
@@ -45,33 +42,32 @@ class TlsStream {
   Grant peer() const;
   // The peer's own certificate, in PEM.
   std::string PeerCertificate() const;
+  const TlsFootprint& footprint() const { return footprint_; }
 
   // False if Read() would need more input.
   bool readable() const;
   // Gives at most one record's bytes, or none if it needs more input.
   Result<size_t> Read(std::span<std::byte> space);
-  // Its records are offered to `outlet`, if there is one, which saves copying the last. The rest is output.
-  Status Write(std::span<const ByteSpan> pieces, const Outlet& outlet = {});
+  Status Write(std::span<const ByteSpan> pieces);
 
   // What must be sent to the peer after any of those, also one that failed.
-  Bytes TakeOutput();
+  Bytes TakeOutput() { return std::exchange(output_, {}).Freeze(); }
 
  private:
   TlsStream() = default;
 
   static int ReadInput(bio_st* bio, char* to, size_t wanted, size_t* taken);
   static int WriteOutput(bio_st* bio, const char* from, size_t size, size_t* written);
-  void Keep(ByteSpan sealed);
+  Status WriteRecords(ByteSpan text);
   Status Failure() const;
 
   ssl_st* ssl_ = nullptr;
   Bytes input_;
   size_t input_used_ = 0;
   Buffer output_;
-  size_t output_sent_ = 0;
-  const Outlet* outlet_ = nullptr;  // while a write's last record is sealed
   size_t reads_without_data_ = 0;
   size_t records_under_key_ = 0;
+  TlsFootprint footprint_;
 };
 
 }  // namespace sheaf
