@@ -25,7 +25,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [quantised-rows](quantised-rows.md) | 2027-01-08 | PyTorch's packed rows are element types, round as they do there, and are never guessed. | `src/batch/lanes.h`, `src/input/quantised.h` | Stands |
 | [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
-| [cold-calls](cold-calls.md) | 2027-01-08 | A quiet connection prefetches its TLS state, and OpenSSL stays. | `src/net` | Stands |
+| [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Stands |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
 | [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | `src/engine/path_chooser.h` | Replaced by [the mixed path](one-read-call.md) |
@@ -59,6 +59,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 |---|---|---|---|---|
 | [dealing-seats](dealing-seats.md) | 2027-01-08 | All open seats are dealt together, by a minimum-cost flow. | `src/control/deal.h` | Stands |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
+| [ending-the-waiting](ending-the-waiting.md) | 2027-01-08 | What the changes to the read path gain together, and shorter bursts in the gather. | `src/store/gather.cc`, `bench/perf.py` | Stands |
 | [every-shape](every-shape.md) | 2027-01-08 | Cores are split by measured load, and repeats within a lookup make no ID hot. | `bench/shape.h`, `src/planner`, `src/engine/hot_list_keeper.h` | Stands |
 | [cheaper-calls-by-plan](cheaper-calls-by-plan.md) | 2027-01-07 | Quiet clients gather on one replica, and the first plan may have lanes. | `src/engine/replica_gathering.h`, `src/planner` | Stands |
 | [lanes-against-plain-hashing](lanes-against-plain-hashing.md) | 2027-01-05 | Lanes pay, though routers merge calls. | `src/planner` | Stands; its threshold does not |

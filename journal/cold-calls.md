@@ -1,10 +1,10 @@
 # What TLS costs a cold connection
 
-2027-01-08. Code: `src/net/tls_footprint.cc`, `Bytes::Between`, `Bytes::UseHugePage`. Tools and losers: `experiments/cold-calls`.
+2027-01-08. Code: `Bytes::Between`. Tools and losers: `experiments/cold-calls`.
 
 ## The problem
 
-TLS passed 55 to 72% of plain text's rate, against a target of 80%. **The target was not reached.** Each of the three changes kept
+TLS passed 55 to 72% of plain text's rate, against a target of 80%. **The target was not reached.** Each of the three best changes
 saves 2 to 5% of a TLS request in a small benchmark, where TLS still costs over a third more than plain text.
 
 A quiet ranker uses a connection every 10 ms. Samples fall on the first touch of each object and page. For one call with a 24 KB reply, a node with
@@ -24,8 +24,8 @@ Figures are the median change in us a request of 11 calls, over 12 slices of **o
 | Variant, with its letters | 64 B | 256 B | Kept |
 |---|---|---|---|
 | No change (Z; I) | +1; -11 | +12; -5 | So under 15 is no finding |
-| Prefetching the connection's state in OpenSSL (oxea) | **-53** | not run | Yes, for OpenSSL 3.0 only, since it needs the layout |
-| Buffers on huge pages (H) | **-41** | **-76** | In clients, which had most of the gain, for 2 MiB a thread |
+| Prefetching the connection's state in OpenSSL (oxea) | **-53** | not run | No: it reads one build's private layout, which any update may move |
+| Buffers on huge pages (H) | **-41** | **-76** | Not yet: it costs 2 MiB a thread, and was not timed in a real client |
 | The same in plain text, by the medians | -8 | -42 | |
 | The header in spare bytes before the payload, so no copy joins them (b) | **-24** | -21 | Yes |
 | Also the last record sent from OpenSSL's buffer (bd) | -20 | -16 | No: it adds nothing to b |
@@ -34,7 +34,7 @@ Figures are the median change in us a request of 11 calls, over 12 slices of **o
 | OpenSSL keeps its buffers (k) | +8 | not run | No |
 | libgcrypt 1.10's cipher (G) | +128 | +482 | No |
 
-These are the switches' figures. The code as kept has not been timed, alone or together.
+These are the switches' figures. Finished forms of the prefetch and the huge page are in `944fdcd`, and were not timed.
 
 Sending a 1 MB reply 128 KiB at a time, as it is sealed, cost 142 to 148 us more than about 900, in a noisy run.
 

@@ -6,47 +6,10 @@
 #include <mutex>
 #include <new>
 
-#include "base/huge_memory.h"
 #include "base/sanitizers.h"
 #include "base/status.h"
 
 namespace sheaf {
-namespace {
-
-// Lies at the start of the huge page that one thread carves. That thread and each piece must release it.
-class CarvedPage {
- public:
-  static CarvedPage* New() try {
-    Result<HugeMemory> memory = HugeMemory::Allocate(kHugePageBytes);
-    if (!memory.ok()) return nullptr;
-    void* start = memory->data();
-    return new (start) CarvedPage(*std::move(memory));
-  } catch (const std::bad_alloc&) {
-    return nullptr;
-  }
-  static CarvedPage& Of(void* piece) {
-    return *std::bit_cast<CarvedPage*>(std::bit_cast<uintptr_t>(piece) / kHugePageBytes * kHugePageBytes);
-  }
-
-  void* Carve(size_t size) {
-    if (size > kHugePageBytes - used_) return nullptr;
-    ++holders_;
-    return memory_.data() + std::exchange(used_, used_ + size);
-  }
-  void Release() {
-    if (--holders_ == 0) const HugeMemory last = std::move(memory_);
-  }
-
- private:
-  explicit CarvedPage(HugeMemory memory) : memory_(std::move(memory)) {}
-
-  HugeMemory memory_;
-  size_t used_ = kCacheLineBytes;
-  std::atomic<size_t> holders_ = 1;
-};
-static_assert(sizeof(CarvedPage) <= kCacheLineBytes);
-
-}  // namespace
 
 // Free blocks, by power-of-two capacity. The last one freed is reused first, while it is still in the
 // processor's cache. A block that comes back on the thread that took it stays in that thread's pool. Others
@@ -61,7 +24,7 @@ class Bytes::Pool {
     if (block == nullptr) {
       if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) block = common.Pop(capacity);
     }
-    if (block == nullptr) block = Allocate(capacity, own.page_);
+    if (block == nullptr) block = Allocate(capacity);
     block->home = &own;
     return block;
   }
@@ -71,12 +34,6 @@ class Bytes::Pool {
     if (Pool& own = OfThisThread(); block->home == &own && own.Push(block)) return;
     if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock && common.Push(block)) return;
     Free(block);
-  }
-
-  static void UseHugePage() {
-    Pool& own = OfThisThread();
-    own.Empty();
-    own.page_ = CarvedPage::New();
   }
 
   static void EmptyOwnAndCommon() {
@@ -107,16 +64,11 @@ class Bytes::Pool {
     return owner.pool;
   }
 
-  static Block* Allocate(size_t capacity, CarvedPage* page = nullptr) {
-    const size_t size = sizeof(Block) + capacity;
-    void* carved = page != nullptr ? page->Carve(size) : nullptr;
-    void* memory = carved != nullptr ? carved : ::operator new(size, std::align_val_t{kCacheLineBytes});
-    return new (memory) Block{.references = 0, .is_carved = carved != nullptr, .capacity = capacity};
+  static Block* Allocate(size_t capacity) {
+    void* memory = ::operator new(sizeof(Block) + capacity, std::align_val_t{kCacheLineBytes});
+    return new (memory) Block{.references = 0, .capacity = capacity, .next_free = nullptr, .home = nullptr};
   }
-  static void Free(Block* block) {
-    if (block->is_carved) return CarvedPage::Of(block).Release();
-    ::operator delete(block, std::align_val_t{kCacheLineBytes});
-  }
+  static void Free(Block* block) { ::operator delete(block, std::align_val_t{kCacheLineBytes}); }
 
   Block* Pop(size_t capacity) {
     Block*& head = free_[std::countr_zero(capacity)];
@@ -137,7 +89,6 @@ class Bytes::Pool {
       while (block != nullptr) Free(std::exchange(block, block->next_free));
     }
     bytes_ = 0;
-    if (page_ != nullptr) std::exchange(page_, nullptr)->Release();
   }
 
   static inline thread_local bool gone = false;  // the thread is ending
@@ -147,7 +98,6 @@ class Bytes::Pool {
   std::array<Block*, std::bit_width(kLargestPooled)> free_{};
   size_t bytes_ = 0;
   size_t most_bytes_;
-  CarvedPage* page_ = nullptr;
 };
 
 constinit Bytes::Pool Bytes::Pool::common(kMostCommonBytes);
@@ -157,8 +107,6 @@ Bytes::Block* Bytes::Obtain(size_t size) { return Pool::Take(size); }
 void Bytes::Recycle(Block* block) { Pool::Give(block); }
 
 void Bytes::EmptyPool() { Pool::EmptyOwnAndCommon(); }
-
-void Bytes::UseHugePage() { Pool::UseHugePage(); }
 
 Bytes Bytes::Copy(ByteSpan bytes) {
   Buffer buffer(bytes.size());

@@ -55,9 +55,6 @@ class Bytes {
 
   // Frees the blocks that are kept for reuse by the calling thread, or by any.
   static void EmptyPool();
-  // For a thread whose buffers go cold between uses: its next blocks share one huge page, if the kernel has
-  // the memory, until that is full or the thread calls EmptyPool(). The page lasts as long as any of them.
-  static void UseHugePage();
 
   const std::byte* data() const { return data_; }
   size_t size() const { return size_; }
@@ -79,7 +76,6 @@ class Bytes {
   class Pool;
   struct alignas(kCacheLineBytes) Block {
     std::atomic<uint32_t> references;
-    bool is_carved;  // from a huge page
     size_t capacity;
     Block* next_free;
     const Pool* home;  // of the thread that took it, only ever compared; null if it is not for pooling

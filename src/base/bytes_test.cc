@@ -2,13 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sanitizer/asan_interface.h>
-#include <sys/mman.h>
 
-#include <algorithm>
-#include <thread>
-#include <vector>
-
-#include "base/huge_memory.h"
 #include "base/sanitizers.h"
 
 namespace sheaf {
@@ -46,32 +40,6 @@ TEST(BytesTest, IsExtendedInPlaceOnlyWhereNoOtherSliceCouldSeeIt) {
   bytes = bytes.Slice(1, 2);
   EXPECT_TRUE(extend(bytes).empty());
   EXPECT_TRUE(extend({}).empty());
-}
-
-TEST(BytesTest, AThreadsBuffersShareItsHugePageUntilItIsFullAndTheLastFreesIt) {
-  constexpr size_t kBytes = size_t{128} << 10;
-  std::vector<Bytes> held;
-  std::thread([&] {
-    Bytes::EmptyPool();
-    Bytes::UseHugePage();
-    for (char letter = 'a'; letter <= 'z'; ++letter)
-      held.push_back(Bytes::Copy(AsBytes(std::string(kBytes, letter))));
-  }).join();
-  const auto page_of = [](const Bytes& bytes) {
-    return const_cast<std::byte*>(bytes.data()) -
-           (reinterpret_cast<uintptr_t>(bytes.data()) % kHugePageBytes);
-  };
-  for (char letter = 'a'; const Bytes& bytes : held)
-    EXPECT_TRUE(AsText(bytes) == std::string(kBytes, letter++));
-  if constexpr (!kAddressSanitizer) {
-    std::byte* page = page_of(held[0]);
-    EXPECT_EQ(std::ranges::count(held, page, page_of), (kHugePageBytes / kBytes) - 1);
-    for (const size_t left : {1, 0}) {
-      held.resize(left);
-      Bytes::EmptyPool();
-      EXPECT_EQ(madvise(page, 1, MADV_NORMAL) == 0, left > 0);
-    }
-  }
 }
 
 }  // namespace

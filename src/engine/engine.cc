@@ -61,7 +61,6 @@ Status Engine::StartThreads(const Security& security) {
       loop->Call([&] { lendable = loop->MakeLendable(); });
       SHEAF_TRY(lendable);
     }
-    if (!is_router()) loop->Post(Bytes::UseHugePage);
     const Worker::Options options{
         .paths = {.path = options_.cluster.path,
                   .zone = options_.cluster.zone,

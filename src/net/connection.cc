@@ -205,8 +205,6 @@ Status Connection::Receive() try {
   }
   if (const int64_t unix_s = time(nullptr); unix_s >= review_unix_s_ && !handshaking_)
     SHEAF_TRY(ReviewCertificates(unix_s));
-  tls_->footprint().Prefetch(/*sealing=*/false);
-  if (accepted_) tls_->footprint().Prefetch(/*sealing=*/true);  // for the reply
   const Buffer input(open_ ? kTlsReadBytes : kHandshakeReadBytes);
   SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
   if (size > 0) tls_->Feed(input.Share(0, size));
@@ -466,7 +464,6 @@ void Connection::Transmit(const FrameHeader& header, const Bytes& payload) try {
   const std::span<const ByteSpan> pieces =
       whole.empty() ? std::span(apart).subspan(0) : std::span(apart).subspan(1, 1);
   if (tls_ && !handshaking_) {
-    if (!accepted_) tls_->footprint().Prefetch(/*sealing=*/true);
     return tls_->Write(pieces).ok() ? Emit(tls_->TakeOutput()) : Abort();
   }
   size_t written = Offer(pieces);

@@ -1,6 +1,5 @@
 // What keeps TLS cheap for a quiet connection.
 #include <gtest/gtest.h>
-#include <openssl/evp.h>
 
 #include <future>
 
@@ -9,7 +8,6 @@
 #include "net/keyring.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
-#include "net/tls_stream.h"
 #include "pki/certificates.h"
 
 namespace sheaf {
@@ -26,23 +24,6 @@ class TlsCostTest : public testing::Test {
   TempDir folder_;
   Security security_ = Security::Insecure();
 };
-
-// If an update of OpenSSL 3.0 fails this, the offsets in tls_footprint.cc have gone stale.
-TEST_F(TlsCostTest, TheFootprintHasTheCipherOfEachDirectionWhereTheLayoutIsKnown) {
-  auto one = *TlsStream::Start(security_.keys()->context.get(), /*is_server=*/false);
-  auto other = *TlsStream::Start(security_.keys()->context.get(), /*is_server=*/true);
-  for (int flight = 0; flight < 4; ++flight, one.swap(other)) {
-    ASSERT_TRUE(one->Handshake().ok());
-    other->Feed(one->TakeOutput());
-  }
-  for (const bool sealing : {false, true}) {
-    const auto* cipher = static_cast<const EVP_CIPHER_CTX*>(one->footprint().cipher_context(sealing));
-    ASSERT_EQ(cipher != nullptr, OPENSSL_version_major() == 3 && OPENSSL_version_minor() == 0);
-    if (cipher == nullptr) continue;
-    EXPECT_TRUE(EVP_CIPHER_is_a(EVP_CIPHER_CTX_get0_cipher(cipher), "AES-128-GCM"));
-    EXPECT_EQ(EVP_CIPHER_CTX_is_encrypting(cipher) == 1, sealing);
-  }
-}
 
 TEST_F(TlsCostTest, AReplyIsFramedWhereItLies) {
   constexpr uint16_t kFetch = 50;

@@ -156,7 +156,6 @@ Result<bool> TlsStream::Handshake() {
   ERR_clear_error();
   reads_without_data_ = 0;
   const int result = SSL_do_handshake(ssl_);
-  footprint_.Learn(ssl_);
   if (result == 1) EndOpenSslLoan();
   if (result == 1 || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return result == 1;
   if (ERR_GET_REASON(ERR_peek_error()) == SSL_R_WRONG_VERSION_NUMBER) {

@@ -8,7 +8,6 @@
 
 #include "base/bytes.h"
 #include "net/grant.h"
-#include "net/tls_footprint.h"
 
 struct ssl_st;
 struct ssl_ctx_st;
@@ -42,7 +41,6 @@ class TlsStream {
   Grant peer() const;
   // The peer's own certificate, in PEM.
   std::string PeerCertificate() const;
-  const TlsFootprint& footprint() const { return footprint_; }
 
   // False if Read() would need more input.
   bool readable() const;
@@ -67,7 +65,6 @@ class TlsStream {
   Buffer output_;
   size_t reads_without_data_ = 0;
   size_t records_under_key_ = 0;
-  TlsFootprint footprint_;
 };
 
 }  // namespace sheaf

@@ -3,7 +3,6 @@
 #ifndef __x86_64__
 
 ossl_lib_ctx_st* sheaf::WideCipherContext() { return nullptr; }
-const void* sheaf::TakeNewestWideKey(bool /*sealing*/) { return nullptr; }
 
 #else
 
@@ -65,8 +64,6 @@ struct Cipher {
   bool sealing = false;
 };
 
-constinit thread_local std::array<const void*, 2> newest_keys{};  // to open, and to seal
-
 void* New(void* /*provider*/) { return new (std::nothrow) Cipher(); }
 
 void Free(void* state) {
@@ -102,7 +99,6 @@ int Init(void* state, const uint8_t* key, size_t key_bytes, const uint8_t* nonce
   if (key != nullptr) {
     IMB_AES128_GCM_PRE(Manager(), key, &cipher.key);
     cipher.has_key = true;
-    newest_keys[kSealing ? 1 : 0] = state;
   }
   return Set(state, parameters);
 }
@@ -219,8 +215,6 @@ OSSL_LIB_CTX* WideCipherContext() {
   static OSSL_LIB_CTX* const kContext = MakeContext();
   return kContext;
 }
-
-const void* TakeNewestWideKey(bool sealing) { return std::exchange(newest_keys[sealing ? 1 : 0], nullptr); }
 
 }  // namespace sheaf
 

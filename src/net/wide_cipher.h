@@ -2,8 +2,6 @@
 // intel-ipsec-mb, as an OpenSSL provider. The protocol stays OpenSSL's. journal/transport.md has the figures.
 #pragma once
 
-#include <cstddef>
-
 struct ossl_lib_ctx_st;
 
 namespace sheaf {
@@ -15,9 +13,5 @@ inline constexpr const char* kPreferWideCipher = "?provider=sheaf-wide";
 // freed. Null, which OpenSSL takes for the default context, if intel-ipsec-mb is not installed, if this
 // processor or OpenSSL would gain nothing, or if OpenSSL is set to FIPS mode.
 ossl_lib_ctx_st* WideCipherContext();
-
-// For prefetching: where the last key that this thread has set up lies, or null if it has been taken.
-const void* TakeNewestWideKey(bool sealing);
-inline constexpr size_t kWideKeyBytes = 1152;
 
 }  // namespace sheaf
