@@ -225,7 +225,7 @@ Status TlsStream::Write(std::span<const ByteSpan> pieces) {
   output_.Resize(before + total + (records * kRecordOverhead));
   output_.Resize(before);
 
-  std::array<std::byte, kRecordBytes> joined;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  Buffer joined;  // Not on the stack, which may be a caller's small one.
   size_t filled = 0;
   for (ByteSpan piece : pieces) {
     while (!piece.empty()) {
@@ -233,6 +233,7 @@ Status TlsStream::Write(std::span<const ByteSpan> pieces) {
       if (filled == 0 && size > 0) {
         SHEAF_TRY(WriteRecords(piece.first(size)));
       } else {
+        if (joined.data() == nullptr) joined = Buffer(kRecordBytes);
         size = std::min(piece.size(), kRecordBytes - filled);
         std::memcpy(joined.data() + filled, piece.data(), size);
         filled += size;
