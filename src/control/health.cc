@@ -4,11 +4,11 @@
 #include <set>
 #include <tuple>
 
-#include "control/admission.h"
 #include "control/fitness.h"
 #include "control/levels.h"
 #include "control/models.h"
 #include "control/placement.h"
+#include "control/plan_choice.h"
 #include "control/proof.h"
 #include "control/retention.h"
 #include "control/seating.h"

@@ -126,6 +126,9 @@ struct VersionRecord {
   std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
 };
 
+// Null if there is no version, or it has no such table.
+const TableEntry* FindTableIn(const VersionRecord* version, std::string_view name);
+
 // One number for the content of one shard of a version. `tables` is in the manifest's order.
 uint64_t ShardChecksum(std::span<const Digest> tables);
 
@@ -318,9 +321,10 @@ struct ModelRecord {
   NumberSet served;                   // the numbers that have been current, less the oldest
   std::vector<ServedVersion> recent;  // oldest first
   uint64_t meta_changed_in = 0;
-  uint64_t first = 0;  // a named model's first number; 0 if an earlier release published it
+  uint64_t first = 0;                   // a named model's first number; 0 if an earlier release published it
+  std::optional<uint32_t> predecessor;  // the serial of the model that its first version took after
   SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
-               meta_changed_in, first)
+               meta_changed_in, first, predecessor)
 };
 
 // A change that someone made, for `sheaf history`.
