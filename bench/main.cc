@@ -68,6 +68,8 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
       .Option("--direct", &system.direct, "Make the clients call the shards for everything")
       .Option("--routed", &system.routed, "Make them go through routers for everything")
       .Option("--no-rebalance", &system.no_rebalance, "Measure the plan of the first publish")
+      .Option("--rollout", &system.rollout,
+              "Publish each rebuild as a new model, move the clients, drop the old one")
       .Option("--no-defences", &system.no_defences, "Turn off hedging and steering")
       .Option("--no-cache", &system.no_cache, "Turn off the hot caches")
       .Option("--cache-factor", &system.cache_factor, "Multiplies the sizes of the hot caches")

@@ -24,6 +24,7 @@ struct SystemOptions {
   bool direct = false;
   bool routed = false;
   bool no_rebalance = false;
+  bool rollout = false;
   double cache_factor = 1;
   bool no_cache = false;
   bool no_defences = false;

@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "base/subprocess.h"
+#include "bench/rollout.h"
 #include "bench/seeded_draft.h"
 #include "bench/sheaf_settings.h"
 #include "bench/work_folder.h"
@@ -140,7 +141,7 @@ Result<ClusterState> SheafCluster::GetState() const {
 }
 
 Result<VersionState> SheafCluster::GetVersion() const {
-  return RunSheaf<VersionState>({"versions"}, [](const nlohmann::json& versions, double /*cpu_s*/) {
+  return RunSheaf<VersionState>(InModel({"versions"}), [](const nlohmann::json& versions, double /*cpu_s*/) {
     const nlohmann::json& current = versions.at(versions.size() - 1);
     VersionState state{current.at("shards"), current.at("lanes"), current.at("wide_shards")};
     for (const nlohmann::json& table : current.at("tables")) state.rows += table.at("rows").get<uint64_t>();
@@ -199,12 +200,24 @@ Result<Published> SheafCluster::Publish(const Workload& workload, size_t version
     }
   }
   if (version == 0 && spec.lanes) arguments.insert(arguments.end(), {"--lanes", Cat(*spec.lanes)});
-  return RunSheaf<Published>(std::move(arguments), ReadPublished);
+  return RunSheaf<Published>(InModel(std::move(arguments)), ReadPublished);
+}
+
+std::string SheafCluster::model() const { return options_.rollout ? ModelOfDay(day_) : kDefaultModelName; }
+
+std::vector<std::string> SheafCluster::InModel(std::vector<std::string> arguments) const {
+  if (options_.rollout) arguments.insert(arguments.end(), {"--model", model()});
+  return arguments;
+}
+
+Status SheafCluster::DropYesterday() const {
+  const auto ignore = [](const nlohmann::json& /*printed*/, double /*cpu_s*/) { return Empty(); };
+  return RunSheaf<Empty>({"drop-model", "--force", ModelOfDay(day_ - 1)}, ignore).status();
 }
 
 Result<Published> SheafCluster::Rebalance(std::optional<uint32_t> lanes) const {
-  if (lanes) return RunSheaf<Published>({"rebalance", "--lanes", Cat(*lanes)}, ReadPublished);
-  return RunSheaf<Published>({"rebalance"}, ReadPublished);
+  if (lanes) return RunSheaf<Published>(InModel({"rebalance", "--lanes", Cat(*lanes)}), ReadPublished);
+  return RunSheaf<Published>(InModel({"rebalance"}), ReadPublished);
 }
 
 }  // namespace sheaf::bench

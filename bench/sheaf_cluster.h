@@ -1,6 +1,7 @@
 // The Sheaf cluster under test: one that the benchmark starts and removes, or one that it is pointed at.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -63,6 +64,10 @@ class SheafCluster {
   // `earlier` has the versions that are published so far.
   Result<Published> Publish(const Workload& workload, size_t version, const VersionMap& earlier) const;
   Result<Published> Rebalance(std::optional<uint32_t> lanes) const;
+  // With --rollout: those are for the next day's model from now on; and the one before it is dropped.
+  void BeginNextDay() { ++day_; }
+  Status DropYesterday() const;
+  std::string model() const;
 
   // Starts a local process again, on the cores that it had.
   Status Start(const LocalProcess& process) const;
@@ -71,6 +76,7 @@ class SheafCluster {
   SheafCluster(SystemOptions options, Layout layout)
       : options_(std::move(options)), layout_(std::move(layout)) {}
 
+  std::vector<std::string> InModel(std::vector<std::string> arguments) const;
   Status StartOwn(uint64_t router_cache_bytes);
   Result<Published> PublishSeeded(const Workload& workload, size_t version, const VersionMap& earlier) const;
   CoreList CoresOf(const LocalProcess& process) const;
@@ -82,6 +88,7 @@ class SheafCluster {
   const SystemOptions options_;
   const Layout layout_;
   std::string path_;
+  std::atomic<uint32_t> day_ = 0;
   ClusterConfig config_;
   std::optional<LocalCluster> local_;
 };
