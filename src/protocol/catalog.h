@@ -345,6 +345,13 @@ struct CommandRecord {
   SHEAF_FIELDS(attempt, subject)
 };
 
+// Leave to stop a node (control/reservations.h).
+struct Reservation {
+  std::string holder;
+  Duration lasts{};
+  SHEAF_FIELDS(holder, lasts)
+};
+
 struct Catalog {
   uint32_t format = kCatalogFormat;
   // A release below it must not read the catalog, or it would drop fields. See control/levels.h.
@@ -397,6 +404,7 @@ struct Catalog {
   std::vector<Uid> ancestors;  // as in ClusterId
   bool just_restored = false;  // no leader has saved it since it got its founding
   NumberSet skipped_earlier;
+  std::map<std::string, Reservation> reservations;  // by node
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
@@ -404,7 +412,7 @@ struct Catalog {
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
                commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
-               skipped_earlier)
+               skipped_earlier, reservations)
 
   // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
   NumberSet Skipped() const;
