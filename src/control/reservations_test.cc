@@ -71,8 +71,8 @@ TEST_F(Reserving, ABadRequestChangesNothing) {
 
 TEST(Reservations, HoldersInDifferentShardsLeaveMostWitnessesUp) {
   TestCluster cluster(9);
-  // Witnesses are spread over zones, so this puts one in each shard.
-  for (auto& [name, node] : cluster.nodes) node.description.info.zone = name.substr(0, 2);
+  // No zone has most witnesses, so this puts them in five shards.
+  for (auto& [name, node] : cluster.nodes) node.description.info.zone = name.ends_with("r0") ? name : "";
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1));
   cluster.Run(5s);
   const std::vector<WitnessId> witnesses = cluster.Saved().witnesses;
@@ -90,7 +90,7 @@ TEST(Reservations, AThirdOf540NodesCanBeReservedAndRestartedAtATime) {
   std::map<std::string, std::vector<std::string>> zones;
   for (const auto& [name, node] : cluster.nodes) zones[node.description.info.zone].push_back(name);
   for (const auto& [zone, names] : zones) {
-    cluster.Run(2s);
+    cluster.Run(200ms);
     ASSERT_EQ(cluster.Call<Empty>(kReserveStop, ReserveStop{"roll", names, 60s}).status().message(), "");
     const std::string& other = zones.at(zone == "0" ? "1" : "0").back();
     EXPECT_FALSE(cluster.Call<Empty>(kReserveStop, ReserveStop{"other", {other}, 60s}).ok());
