@@ -19,6 +19,7 @@ struct SystemOptions {
   std::optional<uint32_t> rankers, threads;
   std::optional<uint32_t> client_cores, router_cores;
   std::optional<uint32_t> batch_us, keys_per_command;  // For a peer.
+  bool zones = false;                                  // One for each replica.
   bool no_pin = false;
   bool processes = false;
   bool direct = false;

@@ -77,6 +77,7 @@ class Playback {
 
   const Workload& workload() const { return *workload_; }
   Duration deadline() const { return deadline_; }
+  void set_deadline(Duration deadline) { deadline_ = deadline; }  // In this process.
   // By client, then in order of time.
   std::span<Attempt> attempts() const { return attempts_; }
   std::span<Attempt> attempts(uint32_t client) const {

@@ -284,6 +284,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                   .cores = layout.cores.clients,
                   .pin = layout.pin && !options.rankers};
   SHEAF_TRY(options.is_sheaf() ? session->OpenSheaf(spec) : session->OpenPeers(spec));
+  session->client_spec_ = spec;
   SHEAF_ASSIGN(session->clients_,
                options.processes ? StartRankerProcesses(spec, workload) : ConnectClients(spec));
   if (options.is_sheaf() && !options.loaded && !options.no_rebalance) SHEAF_TRY(session->Rebalance(rate));

@@ -23,6 +23,8 @@ Published ReadPublished(const nlohmann::json& printed, double cpu_s) {
 
 }  // namespace
 
+std::string ZoneSetting(uint32_t zone) { return Cat("zone = \"zone-", zone, "\"\n"); }
+
 template <class T, class Read>
 Result<T> SheafCluster::RunSheaf(std::vector<std::string> arguments, Read read) const {
   arguments.insert(arguments.begin(), options_.program);
@@ -64,10 +66,13 @@ Status SheafCluster::StartOwn(uint64_t router_cache_bytes) {
                                      .shard_config = Cat("threads = ", layout_.threads_per_node, '\n'),
                                      .router_config = RouterConfigFor(router_cache_bytes)},
                                     options_.program));
-  for (const LocalProcess& router : local_->WithRole(ProcessRole::kRouter)) {
-    const ScopedCores inherited(CoresOf(router));
-    SHEAF_TRY(local_->Launch({router.name}));
+  for (const LocalProcess& process : local_->processes()) {
+    if (!options_.zones || (process.role != ProcessRole::kShard && process.role != ProcessRole::kRouter))
+      continue;
+    SHEAF_ASSIGN(const std::string settings, ReadFile(local_->ConfigPath(process.name)));
+    SHEAF_TRY(WriteFile(local_->ConfigPath(process.name), ZoneSetting(ZoneOf(process)) + settings));
   }
+  SHEAF_TRY(LaunchRouters(local_->processes()));
   const ScopedCores inherited(layout_.cores.servers);
   SHEAF_TRY(local_->Up());
   for (const LocalProcess& process : local_->processes()) SHEAF_TRY(PinNodeThreads(process));
@@ -109,10 +114,21 @@ Status SheafCluster::PinNodeThreads(const LocalProcess& process) const {
                " to pin; add --no-pin");
 }
 
-Status SheafCluster::Start(const LocalProcess& process) const {
-  const ScopedCores inherited(CoresOf(process));
-  SHEAF_TRY(local_->Start({process.name}));
-  return PinNodeThreads(process);
+Status SheafCluster::LaunchRouters(const std::vector<LocalProcess>& processes) const {
+  for (const LocalProcess& process : processes) {
+    if (process.role != ProcessRole::kRouter) continue;
+    const ScopedCores inherited(CoresOf(process));
+    SHEAF_TRY(local_->Launch({process.name}));
+  }
+  return {};
+}
+
+Status SheafCluster::Start(const std::vector<LocalProcess>& processes) const {
+  SHEAF_TRY(LaunchRouters(processes));
+  const ScopedCores inherited(layout_.cores.servers);
+  SHEAF_TRY(local_->Start(NamesOf(processes)));
+  for (const LocalProcess& process : processes) SHEAF_TRY(PinNodeThreads(process));
+  return {};
 }
 
 std::vector<ServerProcess> SheafCluster::RunningProcesses() const {

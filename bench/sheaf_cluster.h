@@ -41,6 +41,9 @@ struct VersionState {
   uint64_t rows = 0;
 };
 
+// A line for a configuration file.
+std::string ZoneSetting(uint32_t zone);
+
 // Thread-safe.
 class SheafCluster {
  public:
@@ -69,14 +72,18 @@ class SheafCluster {
   Status DropYesterday() const;
   std::string model() const;
 
-  // Starts a local process again, on the cores that it had.
-  Status Start(const LocalProcess& process) const;
+  // Starts local processes again, together, on the cores that they had.
+  Status Start(const std::vector<LocalProcess>& processes) const;
+  uint32_t ZoneOf(const LocalProcess& process) const {
+    return process.replica.value_or(0) % layout_.replicas;
+  }
 
  private:
   SheafCluster(SystemOptions options, Layout layout)
       : options_(std::move(options)), layout_(std::move(layout)) {}
 
   std::vector<std::string> InModel(std::vector<std::string> arguments) const;
+  Status LaunchRouters(const std::vector<LocalProcess>& processes) const;
   Status StartOwn(uint64_t router_cache_bytes);
   Result<Published> PublishSeeded(const Workload& workload, size_t version, const VersionMap& earlier) const;
   CoreList CoresOf(const LocalProcess& process) const;
