@@ -2,6 +2,7 @@
 JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(JOBS)
 FUZZ_SECONDS ?= 5
+DNS_CACHE_SECONDS ?= 3
 BASE ?= HEAD
 
 # Runs the rest of the line in the environment of environment.yml.
@@ -18,7 +19,7 @@ ctest = $(IN_ENV) scripts/ctest.sh build/$(1) -j$(TEST_JOBS)
 
 .PHONY: build check check-hosts check-planted check-upgrade demo env python package lint format fuzz perf time-interfaces clean
 .PHONY: tools libraries build-asan build-tsan test test-cpp test-simulations test-python test-asan test-tsan test-package
-.PHONY: image image-tree
+.PHONY: image image-tree test-kubernetes
 .NOTPARALLEL:
 
 build:
@@ -122,6 +123,11 @@ image: image-tree
 	mkdir -p dist && rm -f dist/*.oci.tar
 	version=$$(build/release/sheaf --version | cut -d ' ' -f 2) && \
 	    deploy/image/pack.sh build/image localhost/sheaf:$$version dist/sheaf-$$version.oci.tar sheaf
+
+test-kubernetes: python image
+	@$(INSTALL) test
+	rm -rf build/kubernetes
+	$(IN_ENV) tests/kubernetes/with-tools.sh tests/kubernetes/run.sh build/kubernetes build/image $(DNS_CACHE_SECONDS)
 
 lint: env
 	@$(INSTALL) build lint java

@@ -10,13 +10,23 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import numpy as np
-import sheaf
 
+import sheaf
 from tests.checker.service import ROOT, seats_of
 from tests.interfaces.grpc_caller import exit_without_clean_up
 from tests.kubernetes.load import ROWS, Load, rows_of
 from tests.kubernetes.release import (
-    PATIENCE_S, ROLE, TIMEOUT, ZONES, Release, attempt, evict, is_ready, pods, run, until,
+    PATIENCE_S,
+    ROLE,
+    TIMEOUT,
+    ZONES,
+    Release,
+    attempt,
+    evict,
+    is_ready,
+    pods,
+    run,
+    until,
 )
 
 ALL_IDS = np.arange(ROWS)
@@ -107,7 +117,13 @@ class Life:
         run("kubectl", "cordon", "machine-0")
         for role in ("shard", "router", "controller", "etcd"):
             machines = {pod["spec"]["nodeName"]: name for name, pod in pods(role).items()}
-            run("kubectl", "wait", f"pdb/sheaf-{role}", "--for=jsonpath={.status.disruptionsAllowed}=1", TIMEOUT)
+            run(
+                "kubectl",
+                "wait",
+                f"pdb/sheaf-{role}",
+                "--for=jsonpath={.status.disruptionsAllowed}=1",
+                TIMEOUT,
+            )
             assert evict(machines["machine-0"])
             assert not evict(machines["machine-1"])
         self.publish()
@@ -148,7 +164,9 @@ class Life:
         until(lambda: all(map(self.release.shows_latest_certificate, servers)), "the new certificates")
 
     def delete_every_pod(self) -> None:
-        restarts = {name: pod["status"]["containerStatuses"][0]["restartCount"] for name, pod in pods().items()}
+        restarts = {
+            name: pod["status"]["containerStatuses"][0]["restartCount"] for name, pod in pods().items()
+        }
         assert not any(restarts.values()), restarts
         versions = sorted(self.contents)
         run("kubectl", "delete", "pods", "--all", "--now", TIMEOUT)

@@ -9,9 +9,9 @@ from typing import Any
 
 import grpc
 import numpy as np
-import sheaf
 from numpy.typing import NDArray
 
+import sheaf
 from tests.interfaces.grpc_caller import load_messages
 from tests.kubernetes.release import DOMAIN, Release, until
 
@@ -42,12 +42,16 @@ def grpc_reader(release: Release) -> Reader:
         ("grpc.lb_policy_name", "round_robin"),
         ("grpc.dns_min_time_between_resolutions_ms", release.values["dnsCacheSeconds"] * 1000),
     ]
-    channel = grpc.secure_channel(f"sheaf-router.{DOMAIN}:7443", grpc.ssl_channel_credentials(*files), options)
+    channel = grpc.secure_channel(
+        f"sheaf-router.{DOMAIN}:7443", grpc.ssl_channel_credentials(*files), options
+    )
     call = channel.unary_unary("/sheaf.v1.Sheaf/Lookup")
 
     def read(ids: Ids) -> tuple[int, Rows]:
         request = messages.LookupRequest(min_version=0, tables=[{"table": "user", "ids": ids.tolist()}])
-        answer: Any = messages.LookupResponse.FromString(call(request.SerializeToString(), timeout=DEADLINE_S))
+        answer: Any = messages.LookupResponse.FromString(
+            call(request.SerializeToString(), timeout=DEADLINE_S)
+        )
         return answer.version, np.frombuffer(answer.tables[0].rows, np.float32).reshape(-1, DIMENSION)
 
     return read
@@ -65,7 +69,9 @@ class Load:
         self._failures: list[str] = []
         self._seen: set[tuple[int, int]] = set()
         self._ended = threading.Event()
-        self._threads = [threading.Thread(target=self._read, args=[way], daemon=True) for way in self._readers]
+        self._threads = [
+            threading.Thread(target=self._read, args=[way], daemon=True) for way in self._readers
+        ]
         for thread in self._threads:
             thread.start()
 

@@ -115,7 +115,9 @@ class Release(Service):
         root = self.certs / "root"
         for name, signer in (("root", []), ("ca", ["-CA", f"{root}.pem", "-CAkey", f"{root}.key"])):
             files = ["-keyout", self.certs / f"{name}.key", "-out", self.certs / f"{name}.pem"]
-            run("openssl", "req", "-x509", "-newkey", "rsa", "-noenc", "-subj", f"/CN={name}", *files, *signer)
+            run(
+                "openssl", "req", "-x509", "-newkey", "rsa", "-noenc", "-subj", f"/CN={name}", *files, *signer
+            )
 
     def issue_certificates(self) -> None:
         for name in CERTIFICATES:
@@ -142,7 +144,9 @@ class Release(Service):
         context = ssl.create_default_context(cadata=self.secret(caller)["ca.crt"])
         context.check_hostname = False
         context.load_cert_chain(self.certs / f"{caller}.pem", self.certs / f"{caller}.key")
-        with context.wrap_socket(socket.create_connection((pod["status"]["podIP"], port), PATIENCE_S)) as link:
+        with context.wrap_socket(
+            socket.create_connection((pod["status"]["podIP"], port), PATIENCE_S)
+        ) as link:
             certificate = link.getpeercert(binary_form=True)
         return certificate == ssl.PEM_cert_to_DER_cert((self.certs / f"{shown}.pem").read_text())
 
