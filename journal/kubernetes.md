@@ -41,4 +41,5 @@ The cost: processes under two different intermediates do not trust each other un
 
 Three kubelets can share a machine and a bridge, each with its own containerd. That made zones, anti-affinity and `kubectl drain` testable.
 The first run left five pods pending: volumes that bind at once ignore their pod's zone. The storage class must wait for the pod.
+The first rollout hung after one zone: `kubectl delete` was still waiting three minutes after its pods had successors of the same names. The job now waits on the counts of the StatefulSet instead.
 540 nodes were reserved and restarted by zone only against the leader's logic, with fake nodes.

@@ -36,8 +36,8 @@ def zone_letter(shard_pod: str) -> str:
     return shard_pod.split("-")[-2]
 
 
-def identities() -> set[str]:
-    return {pod["metadata"]["uid"] for pod in pods().values()}
+def identities(*roles: str) -> set[str]:
+    return {pod["metadata"]["uid"] for pod in pods(*roles).values()}
 
 
 def await_job(name: str, outcome: str = "Complete") -> None:
@@ -140,10 +140,11 @@ class Life:
         self.release.ask("release", "drain").json()
 
     def add_routers_and_a_shard(self) -> None:
-        before = identities()
+        before = identities("etcd,shard,router")
         self.values["router"]["perZone"] = 2
         self.values["shards"] += 1
         run(*self.release.helm("upgrade"))
+        run("kubectl", "rollout", "status", "statefulset/sheaf-controller", TIMEOUT)
         self.release.await_pods()
         assert before < identities()
 
@@ -169,7 +170,9 @@ class Life:
         }
         assert not any(restarts.values()), restarts
         versions = sorted(self.contents)
-        run("kubectl", "delete", "pods", "--all", "--now", TIMEOUT)
+        before = identities()
+        run("kubectl", "delete", "pods", "--all", "--now", "--wait=false")
+        until(lambda: not before & identities(), "the old pods' end")
         self.release.await_pods()
         with sheaf.Client(self.release.path, connect_timeout_ms=PATIENCE_S * 1000) as client:
             for version in (versions[0], *versions[-2:]):
@@ -178,7 +181,7 @@ class Life:
         self.publish()
 
     def lose_every_volume_and_install_again(self) -> None:
-        """From rendered files, as tools do that cannot look at the cluster. The etcd is now an existing one."""
+        """From rendered files, as tools do that cannot look at the cluster. The etcd is an existing one."""
         founded = self.release.ask("init", "--if-new").json()["id"]
         run("helm", "uninstall", "sheaf", "--cascade=foreground", "--wait", TIMEOUT)
         run("kubectl", "delete", "pvc", "--all", TIMEOUT)

@@ -1,6 +1,7 @@
 {{- /*
 Replaces the outdated shard nodes, a zone at a time. Every step can be repeated, so a new pod just starts again.
 Evictions know nothing of reservations, so none is allowed meanwhile.
+`kubectl delete` must not wait: it can take a pod's successor of the same name for the pod, and hang.
 */}}
 {{- $name := .Release.Name }}
 {{- $count := include "sheaf.nodesPerZone" . }}
@@ -39,7 +40,7 @@ spec:
         {{- $set := print $name "-shard-" $letter }}
         {{- $nodes := include "sheaf.labels" (list $ "shard") | replace ": " "=" | replace "\n" "," }}
         {{- $reserve := printf "sheaf safe-to-stop --cluster=/etc/sheaf --wait-s=86400 --reserve=%s-roll --zone=%s" $name $zone }}
-        {{- $stop := printf "kubectl delete pods --selector=%s,sheaf/zone=%s,sheaf/revision!=%s" $nodes $letter (get $revisions $letter) }}
+        {{- $stop := printf "kubectl delete pods --wait=false --selector=%s,sheaf/zone=%s,sheaf/revision!=%s" $nodes $letter (get $revisions $letter) }}
         {{- list $ (print "reserve-" $letter) $reserve | include "sheaf.job.step" }}
         {{- list $ (print "stop-" $letter) $stop | include "sheaf.job.step" }}
         {{- include "sheaf.job.await" (list $set "updatedReplicas" $count) | list $ (print "replaced-" $letter) | include "sheaf.job.step" }}
