@@ -43,3 +43,5 @@ Three kubelets can share a machine and a bridge, each with its own containerd. T
 The first run left five pods pending: volumes that bind at once ignore their pod's zone. The storage class must wait for the pod.
 The first rollout hung after one zone: `kubectl delete` was still waiting three minutes after its pods had successors of the same names. The job now waits on the counts of the StatefulSet instead.
 540 nodes were reserved and restarted by zone only against the leader's logic, with fake nodes.
+
+On eight shared cores, with names cached for 3 s, the whole test took 235 s and none of 49,869 lookups failed. Upgrading every role took 62 s, and 184 s with names cached for 30 s. Each is one run.
