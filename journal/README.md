@@ -14,6 +14,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [version-floor](version-floor.md) | 2027-01-05 | Answers are handed over in version order. | `src/client/version_gate.h` | Stands |
 | [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands for shard nodes |
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/engine/lookup_queue.h` | Stands |
+| [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Open |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/engine/worker.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
 | [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
