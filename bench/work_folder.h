@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <memory>
 
@@ -31,11 +30,6 @@ class WorkFolder {
   Fd lifeline_;
   pid_t janitor_ = 0;
 };
-
-inline std::string DefaultWorkParent() {
-  const char* temporary = std::getenv("TMPDIR");
-  return temporary != nullptr && *temporary != '\0' ? temporary : "/var/tmp";
-}
 
 // Where in a work folder the cluster lives.
 inline std::filesystem::path ClusterDirIn(const std::filesystem::path& work_dir) {

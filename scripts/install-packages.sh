@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs those Debian packages of the named groups that are missing.
-# Usage: install-packages.sh build|test|lint|python|java|package|image...
+# Usage: install-packages.sh build|test|lint|python|java|package...
 set -euo pipefail
 
 declare -A groups=(
@@ -14,7 +14,6 @@ declare -A groups=(
   [python]="git python3-dev python3-venv"
   [java]="openjdk-17-jdk-headless"
   [package]="dpkg-dev file python3-numpy systemd"
-  [image]="umoci ca-certificates"
 )
 [[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"
 

@@ -6,7 +6,6 @@
 #include <mutex>
 #include <new>
 
-#include "base/memory_ledger.h"
 #include "base/sanitizers.h"
 #include "base/status.h"
 
@@ -23,12 +22,7 @@ class Bytes::Pool {
     Pool& own = OfThisThread();
     Block* block = own.Pop(capacity);
     if (block == nullptr) {
-      // A pool grows only after a miss, so this is soon enough to heed a new limit.
-      own.most_bytes_ = kThreadPart.bytes();
-      if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) {
-        common.most_bytes_ = kCommonPart.bytes();
-        block = common.Pop(capacity);
-      }
+      if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) block = common.Pop(capacity);
     }
     if (block == nullptr) block = Allocate(capacity);
     block->home = &own;
@@ -45,7 +39,7 @@ class Bytes::Pool {
   static void EmptyOwnAndCommon() {
     OfThisThread().Empty();
     std::unique_lock lock(common_mutex);
-    Pool taken = std::exchange(common, Pool(kCommonPart.bytes()));
+    Pool taken = std::exchange(common, Pool(kMostCommonBytes));
     lock.unlock();
     taken.Empty();
   }
@@ -53,8 +47,8 @@ class Bytes::Pool {
  private:
   static constexpr size_t kSmallest = 256;
   static constexpr size_t kLargestPooled = size_t{8} << 20;
-  static constexpr MemoryPart kThreadPart{.most_bytes = size_t{64} << 20, .one_in = 128};
-  static constexpr MemoryPart kCommonPart{.most_bytes = size_t{256} << 20, .one_in = 32};
+  static constexpr size_t kMostThreadBytes = size_t{64} << 20;
+  static constexpr size_t kMostCommonBytes = size_t{256} << 20;
 
   explicit constexpr Pool(size_t most_bytes) noexcept : most_bytes_(most_bytes) {}
 
@@ -64,7 +58,7 @@ class Bytes::Pool {
         gone = true;
         pool.Empty();
       }
-      Pool pool{kThreadPart.most_bytes};
+      Pool pool{kMostThreadBytes};
     };
     static thread_local Owner owner;
     return owner.pool;
@@ -106,7 +100,7 @@ class Bytes::Pool {
   size_t most_bytes_;
 };
 
-constinit Bytes::Pool Bytes::Pool::common(kCommonPart.most_bytes);
+constinit Bytes::Pool Bytes::Pool::common(kMostCommonBytes);
 
 Bytes::Block* Bytes::Obtain(size_t size) { return Pool::Take(size); }
 

@@ -7,13 +7,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <cmath>
 #include <csignal>
 #include <cstdint>
 
 #include "base/cgroup.h"
 #include "base/log_queue.h"
-#include "base/memory_ledger.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -84,8 +82,7 @@ std::vector<int> AllowedCpus() {
 }
 
 int AllowedCpuCount() {
-  const double quota = CgroupReader().Read().value_or(CgroupLimits()).cpus;
-  return static_cast<int>(std::clamp(std::ceil(quota), 1.0, static_cast<double>(AllowedCpus().size())));
+  return static_cast<int>(std::clamp<uint64_t>(ReadCgroupLimits().cpus, 1, AllowedCpus().size()));
 }
 
 void PrepareServerProcess() {
@@ -94,13 +91,12 @@ void PrepareServerProcess() {
   for (const int ignored : {SIGPIPE, SIGHUP}) (void)std::signal(ignored, SIG_IGN);
   QueueLog();
   RaiseOpenFileLimit();
-  ReviewServerLimits();
 }
 
 void WaitForStopSignal() {
   const sigset_t signals = StopSignals();
-  constexpr timespec kReviewPeriod{.tv_nsec = 500'000'000};
-  while (sigtimedwait(&signals, nullptr, &kReviewPeriod) < 0) ReviewServerLimits();
+  int received = 0;
+  sigwait(&signals, &received);
 }
 
 void RaiseOpenFileLimit() {

@@ -11,7 +11,6 @@
 #include "control/fleet.h"
 #include "control/options.h"
 #include "control/reach.h"
-#include "control/reservations.h"
 #include "control/spreading.h"
 #include "protocol/catalog.h"
 
@@ -23,7 +22,6 @@ struct Term {
   Fleet fleet;
   Reach reach;
   Spreader spreader;
-  Reservations reservations;
 
   // Every part edits this freely; the leader notices and saves it.
   Catalog catalog;

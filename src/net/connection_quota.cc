@@ -15,7 +15,8 @@ constexpr uint64_t kBytesPerConnection = 64 << 10;  // a little more than an idl
 }  // namespace
 
 ConnectionQuota::Means ConnectionQuota::Means::OfProcess() {
-  return {.open_files = OpenFileLimit(), .memory_bytes = ServerLimits().memory_bytes};
+  static const uint64_t kMemoryBytes = AllowedMemoryBytes();
+  return {.open_files = OpenFileLimit(), .memory_bytes = kMemoryBytes};
 }
 
 void ConnectionQuota::Place::Release() {
