@@ -2,6 +2,7 @@
 JOBS ?= $(shell nproc)
 TEST_JOBS ?= $(JOBS)
 FUZZ_SECONDS ?= 5
+DNS_CACHE_SECONDS ?= 3
 BASE ?= HEAD
 
 # Runs the rest of the line in the environment of environment.yml.
@@ -18,6 +19,7 @@ ctest = $(IN_ENV) scripts/ctest.sh build/$(1) -j$(TEST_JOBS)
 
 .PHONY: build check check-hosts check-planted check-upgrade demo env python package lint format fuzz perf time-interfaces clean
 .PHONY: tools libraries build-asan build-tsan test test-cpp test-simulations test-python test-asan test-tsan test-package
+.PHONY: image image-tree test-kubernetes
 .NOTPARALLEL:
 
 build:
@@ -31,7 +33,7 @@ env:
 	@scripts/python-env.sh
 
 tools: env
-	@$(INSTALL) build test lint python java package
+	@$(INSTALL) build test lint python java package image
 
 test: test-cpp test-simulations test-python
 
@@ -102,15 +104,30 @@ libraries:
 
 package: env build libraries
 	@$(INSTALL) python package
-	rm -rf dist
+	rm -f dist/*.deb dist/*.jar dist/*.whl
 	cd build/release && cpack
-	mkdir dist && mv build/release/*.deb dist/ && cp $$(realpath build/release/java/sheaf.jar) dist/
+	mkdir -p dist && mv build/release/*.deb dist/ && cp $$(realpath build/release/java/sheaf.jar) dist/
 	later=$$(scripts/python-env.sh python/later-python.yml) && \
 	CMAKE_BUILD_PARALLEL_LEVEL=$(JOBS) $(IN_ENV) pip wheel --no-index --no-deps --no-build-isolation --wheel-dir dist \
 	    -Cwheel.py-api=cp311 -Ccmake.define.SHEAF_LATER_PYTHON="$$later" .
 
 test-package: package
 	$(IN_ENV) pytest --numprocesses 2 --dist loadfile tests/packaging
+
+image-tree: build
+	@$(INSTALL) image
+	rm -rf build/image
+	deploy/image/tree.sh build/release build/image
+
+image: image-tree
+	mkdir -p dist && rm -f dist/*.oci.tar
+	version=$$(build/release/sheaf --version | cut -d ' ' -f 2) && \
+	    deploy/image/pack.sh build/image localhost/sheaf:$$version dist/sheaf-$$version.oci.tar sheaf
+
+test-kubernetes: python image
+	@$(INSTALL) test
+	rm -rf build/kubernetes
+	$(IN_ENV) tests/kubernetes/with-tools.sh tests/kubernetes/run.sh build/kubernetes build/image $(DNS_CACHE_SECONDS)
 
 lint: env
 	@$(INSTALL) build lint java

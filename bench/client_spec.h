@@ -9,6 +9,7 @@
 #include "bench/cores.h"
 #include "bench/options.h"
 #include "bench/peer_protocol.h"
+#include "model/model_name.h"
 
 namespace sheaf::bench {
 
@@ -26,6 +27,7 @@ struct ClientSpec {
   uint64_t cache_bytes = 0;
   bool defences = true;
   uint64_t min_version = 0;
+  std::string model = kDefaultModelName;
 
   // For a peer, which is what has ports.
   PeerKind peer = PeerKind::kValkey;
@@ -38,7 +40,7 @@ struct ClientSpec {
   uint32_t keys_per_command = 1;
 
   SHEAF_FIELDS(first, count, threads, cores, pin, cluster, path, cache_bytes, defences, min_version, peer,
-               tables, ports, window, keys_per_command)
+               tables, ports, window, keys_per_command, model)
 };
 
 }  // namespace sheaf::bench

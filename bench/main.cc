@@ -1,5 +1,7 @@
 #include <iostream>
 
+#include "bench/fleet.h"
+#include "bench/fleet_rankers.h"
 #include "bench/generate.h"
 #include "bench/ranker_processes.h"
 #include "bench/run.h"
@@ -68,6 +70,8 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
       .Option("--direct", &system.direct, "Make the clients call the shards for everything")
       .Option("--routed", &system.routed, "Make them go through routers for everything")
       .Option("--no-rebalance", &system.no_rebalance, "Measure the plan of the first publish")
+      .Option("--rollout", &system.rollout,
+              "Publish each rebuild as a new model, move the clients, drop the old one")
       .Option("--no-defences", &system.no_defences, "Turn off hedging and steering")
       .Option("--no-cache", &system.no_cache, "Turn off the hot caches")
       .Option("--cache-factor", &system.cache_factor, "Multiplies the sizes of the hot caches")
@@ -113,6 +117,27 @@ void AddRunCommand(Command& parent) {
   AddOutputFlags(command, flags.output);
 }
 
+void AddFleetCommands(Command& parent) {
+  Command& command =
+      parent.Add("fleet", "Put rankers through arrivals and lost servers, and check every answer");
+  auto& flags = command.MakeFlags<FleetOptions>();
+  command.Required("WORKLOAD_DIR", &flags.workload, "The workload's folder")
+      .Required("EVENTS", &flags.events, "In order, any of arrive, restart-routers, kill-zone and cut-zone")
+      .Required("--rate", &flags.rate, "Requests a second, from the --rankers that run from the start")
+      .Option("--arrivals", &flags.arrivals, "Rankers that arrive at once")
+      .Option("--arrival-rate", &flags.arrival_rate, "Requests a second from each of them")
+      .Option("--arrival-duration", &flags.arrival_s, "Seconds in which each must be served")
+      .Option("--phase-duration", &flags.phase_s, "Seconds that are judged after each loss and each return")
+      .Option("--deadline-ms", &flags.deadline_ms, "Default: the workload's")
+      .Option("--sheaf", &flags.program, "The sheaf program; default: the one beside this one")
+      .OnRun([&flags] { return RunFleet(flags); });
+  AddSystemFlags(command, flags.system);
+
+  Command& rankers = parent.Add(kFleetRankersCommand, "Some rankers of `fleet`").Hide();
+  auto& file = rankers.MakeFlags<std::string>();
+  rankers.Required("FILE", &file, "Their orders").OnRun([&file] { return RunFleetRankers(file); });
+}
+
 void AddLoadCommand(Command& parent) {
   Command& command =
       parent.Add("load", "Publish a workload's first version, rebalance, and print the version");
@@ -147,6 +172,7 @@ int main(int argc, char** argv) {
                          "Measures Sheaf and its peers on one workload, checking every answer");
   sheaf::bench::AddGenerateCommand(program);
   sheaf::bench::AddRunCommand(program);
+  sheaf::bench::AddFleetCommands(program);
   sheaf::bench::AddLoadCommand(program);
   sheaf::bench::AddWriteCommand(program);
   sheaf::bench::AddMergeCommand(program);

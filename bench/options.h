@@ -19,11 +19,13 @@ struct SystemOptions {
   std::optional<uint32_t> rankers, threads;
   std::optional<uint32_t> client_cores, router_cores;
   std::optional<uint32_t> batch_us, keys_per_command;  // For a peer.
+  bool zones = false;                                  // One for each replica.
   bool no_pin = false;
   bool processes = false;
   bool direct = false;
   bool routed = false;
   bool no_rebalance = false;
+  bool rollout = false;
   double cache_factor = 1;
   bool no_cache = false;
   bool no_defences = false;

@@ -19,9 +19,9 @@ inline Status InParallel(size_t count, const std::function<Status(size_t)>& job)
   std::atomic<size_t> next = 0;
   std::mutex mutex;
   Status first_failure;
-  std::vector<std::thread> threads(std::min(count, static_cast<size_t>(AllowedCpuCount())));
-  for (std::thread& thread : threads) {
-    thread = std::thread([&] {
+  std::vector<std::jthread> threads(std::min(count, static_cast<size_t>(AllowedCpuCount())));
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
       for (size_t i = next++; i < count; i = next++) {
         Status status = job(i);
         if (status.ok()) continue;
@@ -31,7 +31,7 @@ inline Status InParallel(size_t count, const std::function<Status(size_t)>& job)
       }
     });
   }
-  for (std::thread& thread : threads) thread.join();
+  for (std::jthread& thread : threads) thread.join();
   return first_failure;
 }
 

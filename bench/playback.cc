@@ -65,7 +65,7 @@ void Playback::EndAt(Duration time) {
 }
 
 void Playback::Record(Attempt& attempt, Time done, const Answered& answer) {
-  std::atomic<uint64_t>& newest = clients_[attempt.client].newest;
+  std::atomic<uint64_t>& newest = clients_[attempt.client].newest[attempt.day % 2];
   uint64_t seen = newest.load();
   while (seen < answer.version && !newest.compare_exchange_weak(seen, answer.version)) {
   }
@@ -76,6 +76,8 @@ void Playback::Record(Attempt& attempt, Time done, const Answered& answer) {
   attempt.shards = answer.stats.shards;
   if (seen > answer.version) {
     SetFate(attempt, Fate::kBackwardVersion);
+  } else if (!rollout().IsOfDay(answer.version, attempt.day)) {
+    SetFate(attempt, Fate::kUnknownVersion);
   } else if (!answer.complete) {
     SetFate(attempt, Fate::kPartial);
   } else if (attempt.done - attempt.due > deadline_) {
@@ -83,6 +85,13 @@ void Playback::Record(Attempt& attempt, Time done, const Answered& answer) {
   } else {
     SetFate(attempt, answer.in_doubt ? Fate::kInDoubt : Fate::kOnTime);
   }
+}
+
+void Playback::BeginRollout(uint64_t first_version, Duration length) {
+  rollout().first_versions[(rollout().day + 1) % 2] = first_version;
+  rollout().from = Now();
+  rollout().step = length / clients_.size();
+  ++rollout().day;
 }
 
 void Playback::RecordFailure(Attempt& attempt, Fate fate) {
@@ -103,7 +112,8 @@ void Playback::RecordCounts(uint32_t client, const ReaderCounts& counts) {
 
 uint64_t Playback::VersionAtAllClients() const {
   uint64_t oldest = UINT64_MAX;
-  for (const ClientState& client : clients_) oldest = std::min(oldest, client.newest.load());
+  for (const ClientState& client : clients_)
+    oldest = std::min(oldest, std::max(client.newest[0].load(), client.newest[1].load()));
   return oldest;
 }
 

@@ -1,6 +1,7 @@
 // One pass over a schedule, and the interface of whatever sends it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -42,6 +43,20 @@ struct Answered {
   bool in_doubt = false;
 };
 
+// The newest model of a run with --rollout. Client i is to move to it at `from` + i * `step`.
+struct Rollout {
+  std::array<std::atomic<uint64_t>, 2> first_versions{};  // Of even and odd days.
+  std::atomic<Time> from;
+  std::atomic<Duration> step;
+  std::atomic<uint32_t> day = 0;    // Set after those.
+  std::atomic<uint32_t> moves = 0;  // That have ended, on all days.
+
+  bool IsOfDay(uint64_t version, uint8_t asked_day) const {
+    const uint32_t today = day;
+    return (version >= first_versions[today % 2]) == (asked_day == static_cast<uint8_t>(today));
+  }
+};
+
 // What readers have done since they were made. Doubles, so that one which is not known can be not a number.
 struct ReaderCounts {
   double calls = 0;
@@ -62,11 +77,16 @@ class Playback {
 
   const Workload& workload() const { return *workload_; }
   Duration deadline() const { return deadline_; }
+  void set_deadline(Duration deadline) { deadline_ = deadline; }  // In this process.
   // By client, then in order of time.
   std::span<Attempt> attempts() const { return attempts_; }
   std::span<Attempt> attempts(uint32_t client) const {
     return attempts_.subspan(clients_[client].first, clients_[client].count);
   }
+
+  // Tells the clients to move to the next day's model, evenly over `length`.
+  void BeginRollout(uint64_t first_version, Duration length);
+  Rollout& rollout() const { return header_->rollout; }
 
   // Requests a second at the busiest time.
   double peak_rate() const { return header_->peak_rate; }
@@ -101,12 +121,13 @@ class Playback {
     double peak_rate = 0;
     Time start;
     std::atomic<Duration> end = Duration::max();
+    Rollout rollout;
     alignas(kCacheLineBytes) std::atomic<uint64_t> misses = 0;
   };
   struct alignas(kCacheLineBytes) ClientState {
     size_t first = 0;
     size_t count = 0;
-    std::atomic<uint64_t> newest = 0;
+    std::array<std::atomic<uint64_t>, 2> newest{};  // Of even and odd days' models.
     std::atomic<double> calls = 0, hedges = 0, cache_fetched_bytes = 0;
   };
 

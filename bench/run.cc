@@ -118,9 +118,8 @@ class Benchmark {
       if (const Status entered = EnterPrivateNetwork(); !entered.ok() && needs_network) {
         return entered.Within("network faults, --delay-ms and --loss-percent need a network of their own");
       }
-      const char* temporary = std::getenv("TMPDIR");
-      const std::string parent = temporary != nullptr && *temporary != '\0' ? temporary : "/var/tmp";
-      SHEAF_ASSIGN(folder_, WorkFolder::Create(options_.work_parent.empty() ? parent : options_.work_parent));
+      SHEAF_ASSIGN(folder_, WorkFolder::Create(options_.work_parent.empty() ? DefaultWorkParent()
+                                                                            : options_.work_parent));
       system.work_dir = folder_->path();
     } else if (needs_network && !InPrivateNetwork()) {
       return Error(

@@ -65,6 +65,15 @@ TEST_F(RunTest, RankersInProcessesOfTheirOwnSeeEveryVersion) {
   EXPECT_THAT(run.out, testing::ContainsRegex(R"("visible_s": \[[0-9.]+, [0-9.]+, [0-9.]+\])"));
 }
 
+TEST_F(RunTest, RankersMoveToEachDaysModel) {
+  std::filesystem::copy(files_.path() / "v1/sparse", files_.path() / "v3/sparse");
+  const ProgramOutput run = Bench({"--shards", "1", "--rankers", "2", "--processes", "--rollout"});
+  EXPECT_THAT(run.out, AllOf(HasSubstr(R"("wrong": 0, "errors": 0,)"), HasSubstr("day-1: 1 lanes"),
+                             Not(HasSubstr("could not"))))
+      << run.err;
+  EXPECT_THAT(run.out, testing::ContainsRegex(R"("visible_s": \[[0-9.]+, [0-9.]+, [0-9.]+\])"));
+}
+
 TEST_F(RunTest, AGeneratorWhoseFilesDifferFromTheClusterFailsTheMergedRun) {
   ASSERT_EQ(
       Program("sheaf", {"cluster", "up", "--dir", cluster_, "--shards", "1", "--replicas", "1"}).exit_code,

@@ -41,6 +41,7 @@ struct Attempt {
   uint32_t request = 0;
   uint16_t client = 0;
 
+  uint8_t day = 0;  // Whose model it asked.
   Fate fate = Fate::kPending;
   Duration done{};
   uint64_t version = 0;  // This and the rest are set only for an answer.

@@ -12,6 +12,7 @@
 #include "bench/peer_clients.h"
 #include "bench/ranker_processes.h"
 #include "bench/report.h"
+#include "bench/rollout.h"
 #include "bench/trouble.h"
 #include "bench/usage.h"
 #include "faults/private_network.h"
@@ -31,6 +32,7 @@ constexpr Duration kTimeBetweenVerdicts = 50ms;
 constexpr double kLeadInS = 0.5;
 constexpr Duration kTimeToStartThreads = 200ms;
 constexpr double kOvertimePerVersionS = 21;
+constexpr double kRolloutS = 8;  // Over which the rankers move to a new model.
 
 // From DelayLine::TakeLateness.
 std::string DescribeDelay(double delay_ms, std::vector<uint64_t> lateness) {
@@ -194,6 +196,8 @@ class Session::Run {
         return;
       const Time began = Now();
       awaited_version_ = session_.NextNumber();
+      const bool rolls_out = session_.options_.rollout && IsRebuild(session_.workload_, v);
+      if (rolls_out) session_.cluster_->BeginNextDay();
       const Result<Published> published =
           session_.cluster_->Publish(session_.workload_, v, session_.versions_);
       if (!published.ok()) {
@@ -206,11 +210,26 @@ class Session::Run {
       tally_.versions[v].started_s = Seconds(began - playback.start());
       tally_.versions[v].publish_s = Seconds(Now() - began);
       usage.AddCpu("publisher", published->cpu_s);
+      if (rolls_out && !RollOut(playback, published->version)) return;
     }
     while (later_versions() > 0 && playback.VersionAtAllClients() < session_.version()) {
       if (!played_.SleepUntil(Now() + 10ms)) return;
     }
     playback.EndAt(FromSeconds(plan_.duration_s));
+  }
+
+  // Returns whether every ranker moved before the run's end.
+  bool RollOut(Playback& playback, uint64_t first_version) {
+    playback.BeginRollout(first_version, FromSeconds(std::min(kRolloutS, plan_.duration_s / 4)));
+    while (playback.rollout().moves < playback.rollout().day * shape_.clients) {
+      if (!played_.SleepUntil(Now() + 10ms)) return false;
+    }
+    if (const Status dropped = session_.cluster_->DropYesterday(); !dropped.ok())
+      tally_.problems.push_back(Cat("could not drop the old model: ", dropped.message()));
+    if (const Result<VersionState> made = session_.cluster_->GetVersion(); made.ok())
+      tally_.setup["rollout"] =
+          Cat(session_.cluster_->model(), ": ", made->lanes, " lanes, ", made->wide_shards, " wide shards");
+    return true;
   }
 
   void NoteCounters(Time start) {
@@ -256,6 +275,7 @@ Session::~Session() {
 Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Reference& reference,
                                                const SystemOptions& options, NetworkFaults* network,
                                                double rate) {
+  if (options.rollout) SHEAF_TRY(CheckRollout(workload, options));
   std::unique_ptr<Session> session(new Session(workload, reference, options, network));
   SHEAF_ASSIGN(session->layout_, MakeLayout(options, AllowedCpus(), RouterWorkOf(workload)));
   const Layout& layout = session->layout_;
@@ -264,6 +284,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                   .cores = layout.cores.clients,
                   .pin = layout.pin && !options.rankers};
   SHEAF_TRY(options.is_sheaf() ? session->OpenSheaf(spec) : session->OpenPeers(spec));
+  session->client_spec_ = spec;
   SHEAF_ASSIGN(session->clients_,
                options.processes ? StartRankerProcesses(spec, workload) : ConnectClients(spec));
   if (options.is_sheaf() && !options.loaded && !options.no_rebalance) SHEAF_TRY(session->Rebalance(rate));
@@ -313,6 +334,7 @@ Status Session::OpenSheaf(ClientSpec& spec) {
   }
   spec.cluster = cluster_->path();
   spec.path = options_.path();
+  spec.model = cluster_->model();
   spec.cache_bytes = bytes(layout_.client_cache_share);
   spec.defences = !options_.no_defences;
   spec.min_version = version();

@@ -44,6 +44,11 @@ class Session {
   const Layout& layout() const { return layout_; }
   // The service's number for the newest version so far.
   uint64_t version() const { return versions_.rbegin()->first; }
+  const VersionMap& versions() const { return versions_; }
+  const ClientSpec& client_spec() const { return client_spec_; }
+  const std::vector<Fate>& wrong_in_warm_up() const { return wrong_in_warm_up_; }
+  // Only for Sheaf.
+  const SheafCluster& cluster() const { return *cluster_; }
 
  private:
   class Run;
@@ -64,6 +69,7 @@ class Session {
   const SystemOptions& options_;
   NetworkFaults* const network_;
   Layout layout_;
+  ClientSpec client_spec_;
   VersionMap versions_;
   uint64_t next_after_load_ = 0;  // A cold start since `load` has moved the numbers on.
   std::vector<VersionTimes> preloaded_;

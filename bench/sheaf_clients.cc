@@ -1,6 +1,7 @@
 #include "bench/sheaf_clients.h"
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 #include "base/log.h"
@@ -38,7 +39,7 @@ Result<std::unique_ptr<Clients>> SheafClients::Connect(const ClientSpec& spec) {
 
 SheafClients::SheafClients(std::vector<std::unique_ptr<Client>> clients, ClientSpec spec)
     : spec_(std::move(spec)), rankers_(clients.size()) {
-  for (size_t i = 0; i < clients.size(); ++i) rankers_[i].client = std::move(clients[i]);
+  for (size_t i = 0; i < clients.size(); ++i) rankers_[i].Start(std::move(clients[i]));
 }
 
 Status SheafClients::Play(Playback& playback) {
@@ -47,22 +48,29 @@ Status SheafClients::Play(Playback& playback) {
   for (std::atomic<bool>& explained : fate_explained_) explained = spec_.first != 0;
   const size_t pacers =
       std::min<size_t>(1 + static_cast<size_t>(playback.peak_rate() / kRatePerPacer), spec_.threads);
+  Alarm paced;
+  std::future<Status> moves;
   {
     const ScopedCores inherited_by_pacers(spec_.cores);
+    if (spec_.model != kDefaultModelName)
+      moves =
+          std::async(std::launch::async, [&] { return FollowRollouts(playback, spec_, rankers_, paced); });
     std::vector<std::jthread> threads;
     for (uint32_t i = 0; i < rankers_.size(); ++i) {
       for (size_t pacer = 0; pacer < pacers; ++pacer)
         threads.emplace_back([=, this] { Pace(spec_.first + i, pacer, pacers); });
     }
   }
+  paced.Ring();
+  Status moved = moves.valid() ? moves.get() : Status();
   const Time give_up = Now() + playback.deadline() + kLongestWaitForCallbacks;
-  for (const Ranker& ranker : rankers_) {
-    while (ranker.in_flight > 0 && Now() < give_up) std::this_thread::sleep_for(1ms);
-    if (ranker.in_flight == 0) continue;
-    for (Ranker& each : rankers_) each.client.reset();
+  for (const MovingClient& ranker : rankers_) {
+    while (!ranker.is_idle() && Now() < give_up) std::this_thread::sleep_for(1ms);
+    if (ranker.is_idle()) continue;
+    for (MovingClient& each : rankers_) each.Close();
     return Error(Code::kInternal, "some lookups never called back");
   }
-  return {};
+  return moved;
 }
 
 void SheafClients::Pace(uint32_t client, size_t pacer, size_t pacers) {
@@ -72,7 +80,7 @@ void SheafClients::Pace(uint32_t client, size_t pacer, size_t pacers) {
   Time woke, counted;
   const auto count = [&] {
     if (pacer != 0 || woke < counted + kTimeBetweenCounts) return;
-    playback_->RecordCounts(client, CountsOf(*rankers_[client - spec_.first].client));
+    playback_->RecordCounts(client, rankers_[client - spec_.first].counts());
     counted = woke;
   };
   woke = Now();
@@ -93,16 +101,17 @@ void SheafClients::Submit(Attempt& attempt, Time now) {
                                                                           playback_->deadline() - now);
   if (left <= 0us) return playback_->RecordFailure(attempt, Fate::kNotSent);
   const Workload& workload = playback_->workload();
-  Ranker& ranker = rankers_[attempt.client - spec_.first];
-  ++ranker.in_flight;
-  ranker.client->LookupAsync({.tables = workload.table_names(),
-                              .lengths = workload.lengths(attempt.request),
-                              .ids = workload.ids(attempt.request),
-                              .deadline = left},
-                             [this, &attempt](const Answer& answer) {
-                               OnAnswer(attempt, answer);
-                               --rankers_[attempt.client - spec_.first].in_flight;
-                             });
+  MovingClient& ranker = rankers_[attempt.client - spec_.first];
+  attempt.day = static_cast<uint8_t>(ranker.Begin());
+  ranker.client(attempt.day)
+      .LookupAsync({.tables = workload.table_names(),
+                    .lengths = workload.lengths(attempt.request),
+                    .ids = workload.ids(attempt.request),
+                    .deadline = left},
+                   [this, &attempt](const Answer& answer) {
+                     OnAnswer(attempt, answer);
+                     rankers_[attempt.client - spec_.first].End(attempt.day);
+                   });
 }
 
 void SheafClients::OnAnswer(Attempt& attempt, const Answer& answer) {

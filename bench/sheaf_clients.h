@@ -9,6 +9,7 @@
 
 #include "bench/client_spec.h"
 #include "bench/playback.h"
+#include "bench/rollout.h"
 #include "sheaf/client.h"
 
 namespace sheaf::bench {
@@ -21,11 +22,6 @@ class SheafClients : public Clients {
   Status Play(Playback& playback) override;
 
  private:
-  struct alignas(kCacheLineBytes) Ranker {
-    std::atomic<uint64_t> in_flight = 0;
-    std::unique_ptr<Client> client;
-  };
-
   void Pace(uint32_t client, size_t pacer, size_t pacers);
   void Submit(Attempt& attempt, Time now);
   void OnAnswer(Attempt& attempt, const Answer& answer);
@@ -34,7 +30,7 @@ class SheafClients : public Clients {
   const ClientSpec spec_;
   Playback* playback_ = nullptr;  // During Play().
   std::array<std::atomic<bool>, kFates> fate_explained_{};
-  std::vector<Ranker> rankers_;
+  std::vector<MovingClient> rankers_;
 };
 
 }  // namespace sheaf::bench

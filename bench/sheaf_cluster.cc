@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "base/subprocess.h"
+#include "bench/rollout.h"
 #include "bench/seeded_draft.h"
 #include "bench/sheaf_settings.h"
 #include "bench/work_folder.h"
@@ -21,6 +22,8 @@ Published ReadPublished(const nlohmann::json& printed, double cpu_s) {
 }
 
 }  // namespace
+
+std::string ZoneSetting(uint32_t zone) { return Cat("zone = \"zone-", zone, "\"\n"); }
 
 template <class T, class Read>
 Result<T> SheafCluster::RunSheaf(std::vector<std::string> arguments, Read read) const {
@@ -63,10 +66,13 @@ Status SheafCluster::StartOwn(uint64_t router_cache_bytes) {
                                      .shard_config = Cat("threads = ", layout_.threads_per_node, '\n'),
                                      .router_config = RouterConfigFor(router_cache_bytes)},
                                     options_.program));
-  for (const LocalProcess& router : local_->WithRole(ProcessRole::kRouter)) {
-    const ScopedCores inherited(CoresOf(router));
-    SHEAF_TRY(local_->Launch({router.name}));
+  for (const LocalProcess& process : local_->processes()) {
+    if (!options_.zones || (process.role != ProcessRole::kShard && process.role != ProcessRole::kRouter))
+      continue;
+    SHEAF_ASSIGN(const std::string settings, ReadFile(local_->ConfigPath(process.name)));
+    SHEAF_TRY(WriteFile(local_->ConfigPath(process.name), ZoneSetting(ZoneOf(process)) + settings));
   }
+  SHEAF_TRY(LaunchRouters(local_->processes()));
   const ScopedCores inherited(layout_.cores.servers);
   SHEAF_TRY(local_->Up());
   for (const LocalProcess& process : local_->processes()) SHEAF_TRY(PinNodeThreads(process));
@@ -108,10 +114,21 @@ Status SheafCluster::PinNodeThreads(const LocalProcess& process) const {
                " to pin; add --no-pin");
 }
 
-Status SheafCluster::Start(const LocalProcess& process) const {
-  const ScopedCores inherited(CoresOf(process));
-  SHEAF_TRY(local_->Start({process.name}));
-  return PinNodeThreads(process);
+Status SheafCluster::LaunchRouters(const std::vector<LocalProcess>& processes) const {
+  for (const LocalProcess& process : processes) {
+    if (process.role != ProcessRole::kRouter) continue;
+    const ScopedCores inherited(CoresOf(process));
+    SHEAF_TRY(local_->Launch({process.name}));
+  }
+  return {};
+}
+
+Status SheafCluster::Start(const std::vector<LocalProcess>& processes) const {
+  SHEAF_TRY(LaunchRouters(processes));
+  const ScopedCores inherited(layout_.cores.servers);
+  SHEAF_TRY(local_->Start(NamesOf(processes)));
+  for (const LocalProcess& process : processes) SHEAF_TRY(PinNodeThreads(process));
+  return {};
 }
 
 std::vector<ServerProcess> SheafCluster::RunningProcesses() const {
@@ -140,7 +157,7 @@ Result<ClusterState> SheafCluster::GetState() const {
 }
 
 Result<VersionState> SheafCluster::GetVersion() const {
-  return RunSheaf<VersionState>({"versions"}, [](const nlohmann::json& versions, double /*cpu_s*/) {
+  return RunSheaf<VersionState>(InModel({"versions"}), [](const nlohmann::json& versions, double /*cpu_s*/) {
     const nlohmann::json& current = versions.at(versions.size() - 1);
     VersionState state{current.at("shards"), current.at("lanes"), current.at("wide_shards")};
     for (const nlohmann::json& table : current.at("tables")) state.rows += table.at("rows").get<uint64_t>();
@@ -199,12 +216,24 @@ Result<Published> SheafCluster::Publish(const Workload& workload, size_t version
     }
   }
   if (version == 0 && spec.lanes) arguments.insert(arguments.end(), {"--lanes", Cat(*spec.lanes)});
-  return RunSheaf<Published>(std::move(arguments), ReadPublished);
+  return RunSheaf<Published>(InModel(std::move(arguments)), ReadPublished);
+}
+
+std::string SheafCluster::model() const { return options_.rollout ? ModelOfDay(day_) : kDefaultModelName; }
+
+std::vector<std::string> SheafCluster::InModel(std::vector<std::string> arguments) const {
+  if (options_.rollout) arguments.insert(arguments.end(), {"--model", model()});
+  return arguments;
+}
+
+Status SheafCluster::DropYesterday() const {
+  const auto ignore = [](const nlohmann::json& /*printed*/, double /*cpu_s*/) { return Empty(); };
+  return RunSheaf<Empty>({"drop-model", "--force", ModelOfDay(day_ - 1)}, ignore).status();
 }
 
 Result<Published> SheafCluster::Rebalance(std::optional<uint32_t> lanes) const {
-  if (lanes) return RunSheaf<Published>({"rebalance", "--lanes", Cat(*lanes)}, ReadPublished);
-  return RunSheaf<Published>({"rebalance"}, ReadPublished);
+  if (lanes) return RunSheaf<Published>(InModel({"rebalance", "--lanes", Cat(*lanes)}), ReadPublished);
+  return RunSheaf<Published>(InModel({"rebalance"}), ReadPublished);
 }
 
 }  // namespace sheaf::bench

@@ -1,6 +1,7 @@
 // The Sheaf cluster under test: one that the benchmark starts and removes, or one that it is pointed at.
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -40,6 +41,9 @@ struct VersionState {
   uint64_t rows = 0;
 };
 
+// A line for a configuration file.
+std::string ZoneSetting(uint32_t zone);
+
 // Thread-safe.
 class SheafCluster {
  public:
@@ -63,14 +67,23 @@ class SheafCluster {
   // `earlier` has the versions that are published so far.
   Result<Published> Publish(const Workload& workload, size_t version, const VersionMap& earlier) const;
   Result<Published> Rebalance(std::optional<uint32_t> lanes) const;
+  // With --rollout: those are for the next day's model from now on; and the one before it is dropped.
+  void BeginNextDay() { ++day_; }
+  Status DropYesterday() const;
+  std::string model() const;
 
-  // Starts a local process again, on the cores that it had.
-  Status Start(const LocalProcess& process) const;
+  // Starts local processes again, together, on the cores that they had.
+  Status Start(const std::vector<LocalProcess>& processes) const;
+  uint32_t ZoneOf(const LocalProcess& process) const {
+    return process.replica.value_or(0) % layout_.replicas;
+  }
 
  private:
   SheafCluster(SystemOptions options, Layout layout)
       : options_(std::move(options)), layout_(std::move(layout)) {}
 
+  std::vector<std::string> InModel(std::vector<std::string> arguments) const;
+  Status LaunchRouters(const std::vector<LocalProcess>& processes) const;
   Status StartOwn(uint64_t router_cache_bytes);
   Result<Published> PublishSeeded(const Workload& workload, size_t version, const VersionMap& earlier) const;
   CoreList CoresOf(const LocalProcess& process) const;
@@ -82,6 +95,7 @@ class SheafCluster {
   const SystemOptions options_;
   const Layout layout_;
   std::string path_;
+  std::atomic<uint32_t> day_ = 0;
   ClusterConfig config_;
   std::optional<LocalCluster> local_;
 };

@@ -11,6 +11,7 @@ ClientOptions ClientOptionsFor(const ClientSpec& spec) {
                         .min_version = spec.min_version,
                         .defences = spec.defences,
                         .cache_bytes = spec.cache_bytes};
+  if (spec.model != kDefaultModelName) options.model = spec.model;
   if (spec.path == PathChoice::kRouters) options.path = LookupPath::kRouters;
   if (spec.path == PathChoice::kDirect) options.path = LookupPath::kDirect;
   return options;

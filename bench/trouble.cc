@@ -210,7 +210,7 @@ Status Trouble::Kill(Victim& victim, bool erase) {
 
 Status Trouble::Revive(Victim& victim) {
   const std::lock_guard lock(victim.mutex);
-  SHEAF_TRY(cluster_.Start(*victim.process));
+  SHEAF_TRY(cluster_.Start({*victim.process}));
   victim.killed = false;
   return {};
 }

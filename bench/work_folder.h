@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <memory>
 
@@ -30,6 +31,11 @@ class WorkFolder {
   Fd lifeline_;
   pid_t janitor_ = 0;
 };
+
+inline std::string DefaultWorkParent() {
+  const char* temporary = std::getenv("TMPDIR");
+  return temporary != nullptr && *temporary != '\0' ? temporary : "/var/tmp";
+}
 
 // Where in a work folder the cluster lives.
 inline std::filesystem::path ClusterDirIn(const std::filesystem::path& work_dir) {

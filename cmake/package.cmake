@@ -22,7 +22,8 @@ install(DIRECTORY docs examples TYPE DOC)
 install(FILES README.md CHANGELOG.md TYPE DOC)
 install(FILES LICENSE TYPE DOC RENAME copyright)
 include(cmake/notices.cmake)
-sheaf_install_notices(DESTINATION ${CMAKE_INSTALL_DOCDIR}/third-party PACKAGES ${SHEAF_CLIENT_LIBRARIES} libabsl-dev
+sheaf_install_notices(DESTINATION ${CMAKE_INSTALL_DOCDIR}/third-party COMPONENT notices
+                      PACKAGES ${SHEAF_CLIENT_LIBRARIES} libabsl-dev
                       libc-ares-dev libcli11-dev libgrpc++-dev libnghttp2-dev libprotobuf-dev libpugixml-dev libre2-dev
                       libssl-dev)
 

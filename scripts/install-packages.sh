@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs those Debian packages of the named groups that are missing.
-# Usage: install-packages.sh build|test|lint|python|java|package...
+# Usage: install-packages.sh build|test|lint|python|java|package|image...
 set -euo pipefail
 
 declare -A groups=(
@@ -14,6 +14,7 @@ declare -A groups=(
   [python]="git python3-dev python3-venv"
   [java]="openjdk-17-jdk-headless"
   [package]="dpkg-dev file python3-numpy systemd"
+  [image]="umoci ca-certificates"
 )
 [[ $(uname -m) != x86_64 ]] || groups[build]+=" libipsec-mb-dev"
 

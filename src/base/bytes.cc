@@ -6,6 +6,7 @@
 #include <mutex>
 #include <new>
 
+#include "base/memory_ledger.h"
 #include "base/sanitizers.h"
 #include "base/status.h"
 
@@ -22,7 +23,12 @@ class Bytes::Pool {
     Pool& own = OfThisThread();
     Block* block = own.Pop(capacity);
     if (block == nullptr) {
-      if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) block = common.Pop(capacity);
+      // A pool grows only after a miss, so this is soon enough to heed a new limit.
+      own.most_bytes_ = kThreadPart.bytes();
+      if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) {
+        common.most_bytes_ = kCommonPart.bytes();
+        block = common.Pop(capacity);
+      }
     }
     if (block == nullptr) block = Allocate(capacity);
     block->home = &own;
@@ -39,7 +45,7 @@ class Bytes::Pool {
   static void EmptyOwnAndCommon() {
     OfThisThread().Empty();
     std::unique_lock lock(common_mutex);
-    Pool taken = std::exchange(common, Pool(kMostCommonBytes));
+    Pool taken = std::exchange(common, Pool(kCommonPart.bytes()));
     lock.unlock();
     taken.Empty();
   }
@@ -47,8 +53,8 @@ class Bytes::Pool {
  private:
   static constexpr size_t kSmallest = 256;
   static constexpr size_t kLargestPooled = size_t{8} << 20;
-  static constexpr size_t kMostThreadBytes = size_t{64} << 20;
-  static constexpr size_t kMostCommonBytes = size_t{256} << 20;
+  static constexpr MemoryPart kThreadPart{.most_bytes = size_t{64} << 20, .one_in = 128};
+  static constexpr MemoryPart kCommonPart{.most_bytes = size_t{256} << 20, .one_in = 32};
 
   explicit constexpr Pool(size_t most_bytes) noexcept : most_bytes_(most_bytes) {}
 
@@ -58,7 +64,7 @@ class Bytes::Pool {
         gone = true;
         pool.Empty();
       }
-      Pool pool{kMostThreadBytes};
+      Pool pool{kThreadPart.most_bytes};
     };
     static thread_local Owner owner;
     return owner.pool;
@@ -100,7 +106,7 @@ class Bytes::Pool {
   size_t most_bytes_;
 };
 
-constinit Bytes::Pool Bytes::Pool::common(kMostCommonBytes);
+constinit Bytes::Pool Bytes::Pool::common(kCommonPart.most_bytes);
 
 Bytes::Block* Bytes::Obtain(size_t size) { return Pool::Take(size); }
 

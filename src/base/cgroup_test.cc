@@ -17,7 +17,7 @@ CgroupLimits LimitsWith(const std::map<std::string, std::string>& files) {
     EXPECT_TRUE(MakeFolders(path.parent_path()).ok());
     EXPECT_TRUE(WriteFile(path, content + "\n").ok());
   }
-  return ReadCgroupLimits(root.path());
+  return CgroupReader(root.path()).Read().value_or(CgroupLimits{.memory_bytes = 0});
 }
 
 TEST(Cgroup, NoGroupMeansNoLimit) {
@@ -35,7 +35,20 @@ TEST(Cgroup, V2TakesTheLowestOfAServiceAndItsSliceAndIgnoresOthers) {
                   {"/sys/fs/cgroup/ads.slice/sheaf.service/cpu.max", "250000 100000"},
                   {"/sys/fs/cgroup/other.slice/memory.max", "1"}});
   EXPECT_EQ(limits.memory_bytes, 4096);
-  EXPECT_EQ(limits.cpus, 3);
+  EXPECT_EQ(limits.cpus, 2.5);
+}
+
+TEST(Cgroup, WhatOthersTakeOfASharedLimitIsGoneButCachedFilesAreNot) {
+  const CgroupLimits limits =
+      LimitsWith({{"/proc/self/mountinfo", "30 24 0:26 / /sys/fs/cgroup rw shared:4 - cgroup2 cgroup2 rw"},
+                  {"/proc/self/cgroup", "0::/pod/sheaf"},
+                  {"/sys/fs/cgroup/pod/memory.max", "1000"},
+                  {"/sys/fs/cgroup/pod/memory.stat", "anon 700\nfile 250\nsock 30\nshmem 70"},
+                  {"/sys/fs/cgroup/pod/sheaf/memory.max", "max"},
+                  {"/sys/fs/cgroup/pod/sheaf/memory.high", "500"},
+                  {"/sys/fs/cgroup/pod/sheaf/memory.stat", "anon 100"}});
+  EXPECT_EQ(limits.memory_bytes, 500);
+  EXPECT_EQ(limits.used_bytes, 300);
 }
 
 TEST(Cgroup, V1FindsEachControllerBelowTheGroupThatAContainerMounts) {
@@ -51,7 +64,7 @@ TEST(Cgroup, V1FindsEachControllerBelowTheGroupThatAContainerMounts) {
                   {"/sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_quota_us", "50000"},
                   {"/sys/fs/cgroup/cpu,cpuacct/job/cpu.cfs_period_us", "100000"}});
   EXPECT_EQ(limits.memory_bytes, 8192);
-  EXPECT_EQ(limits.cpus, 1);
+  EXPECT_EQ(limits.cpus, 0.5);
 }
 
 }  // namespace

@@ -7,11 +7,13 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <csignal>
 #include <cstdint>
 
 #include "base/cgroup.h"
 #include "base/log_queue.h"
+#include "base/memory_ledger.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -82,7 +84,8 @@ std::vector<int> AllowedCpus() {
 }
 
 int AllowedCpuCount() {
-  return static_cast<int>(std::clamp<uint64_t>(ReadCgroupLimits().cpus, 1, AllowedCpus().size()));
+  const double quota = CgroupReader().Read().value_or(CgroupLimits()).cpus;
+  return static_cast<int>(std::clamp(std::ceil(quota), 1.0, static_cast<double>(AllowedCpus().size())));
 }
 
 void PrepareServerProcess() {
@@ -91,12 +94,13 @@ void PrepareServerProcess() {
   for (const int ignored : {SIGPIPE, SIGHUP}) (void)std::signal(ignored, SIG_IGN);
   QueueLog();
   RaiseOpenFileLimit();
+  ReviewServerLimits();
 }
 
 void WaitForStopSignal() {
   const sigset_t signals = StopSignals();
-  int received = 0;
-  sigwait(&signals, &received);
+  constexpr timespec kReviewPeriod{.tv_nsec = 500'000'000};
+  while (sigtimedwait(&signals, nullptr, &kReviewPeriod) < 0) ReviewServerLimits();
 }
 
 void RaiseOpenFileLimit() {

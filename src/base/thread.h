@@ -41,6 +41,7 @@ int AllowedCpuCount();
 // For a role's main function, before it starts any thread: holds back SIGTERM and SIGINT for
 // WaitForStopSignal(), ignores SIGPIPE, queues the log, and raises the limit on open files.
 void PrepareServerProcess();
+// Meanwhile it keeps ServerLimits() up to date.
 void WaitForStopSignal();
 
 // Lets the process open as many files as its hard limit allows.

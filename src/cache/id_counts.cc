@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <limits>
 
 #include "base/cpu.h"
@@ -63,6 +64,29 @@ void IdCounts::Observe(const std::string& table_name, std::span<const uint64_t> 
     Bucket*& bucket = coming[i % kPrefetchDistance];
     if (i >= kPrefetchDistance) bucket->Count(number, ids[i - kPrefetchDistance]);
     if (i < ids.size()) Prefetch(bucket = &buckets_[BucketOf(number, ids[i])]);
+  }
+}
+
+void IdCounts::Resume(const HotList& list) {
+  const auto count = [&](float share) {
+    return static_cast<uint64_t>(std::llround(double{share} * static_cast<double>(list.sampled)));
+  };
+  total_ = list.sampled;
+  std::vector<uint32_t> numbers;
+  numbers.reserve(list.tables.size());
+  for (const HotList::Table& table : list.tables) {
+    const Table counted{static_cast<uint32_t>(tables_.size()), count(table.share)};
+    numbers.push_back(tables_.try_emplace(table.name, counted).first->second.number);
+  }
+  for (size_t i = 0; i < list.ids.size(); ++i) {
+    const uint32_t table = numbers[list.table_of[i]];
+    Bucket& bucket = buckets_[BucketOf(table, list.ids[i])];
+    const auto way = static_cast<size_t>(std::ranges::find(bucket.tallies, 0U) - bucket.tallies.begin());
+    if (way == kWays) continue;
+    const uint64_t seen =
+        std::min<uint64_t>(count(list.shares[i]) + 1, std::numeric_limits<uint32_t>::max() / kOne);
+    bucket.ids[way] = list.ids[i];
+    bucket.tallies[way] = (static_cast<uint32_t>(seen) * kOne) + table;
   }
 }
 

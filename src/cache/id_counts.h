@@ -21,6 +21,8 @@ class IdCounts {
   IdCounts(size_t capacity, uint64_t seed);
 
   void Observe(const std::string& table, std::span<const uint64_t> ids);
+  // Takes the counts from which the list was ranked, as far as they fit. It must have none yet.
+  void Resume(const HotList& list);
   void Halve();
   void Clear();
 

@@ -1,5 +1,6 @@
 #include "config/cluster_config.h"
 
+#include <arpa/inet.h>
 #include <linux/magic.h>
 #include <sys/utsname.h>
 #include <sys/vfs.h>
@@ -41,6 +42,16 @@ std::string BootId() {
   struct statfs where{};
   if (statfs(kPath, &where) == 0 && where.f_type == PROC_SUPER_MAGIC) std::ifstream(kPath) >> id;
   return id;
+}
+
+// A host with no port gets that of `listen`.
+std::string ReadAdvertised(const ConfigFile& file, const std::string& listen) {
+  if (!file.Has("advertise")) return listen;
+  std::string given = file.String("advertise");
+  if (given.empty()) file.Reject("advertise", "must not be empty");
+  if (in6_addr ipv6{}; inet_pton(AF_INET6, given.c_str(), &ipv6) == 1) given = Cat('[', given, ']');
+  const bool has_port = given.find(':') != std::string::npos && !given.ends_with(']');
+  return has_port ? given : Cat(given, ':', listen.substr(listen.rfind(':') + 1));
 }
 
 }  // namespace
@@ -86,7 +97,7 @@ NodeConfig NodeConfig::Read(const ConfigFile& file) {
   NodeConfig config{ClusterConfig::Read(file)};
   config.name = file.RequiredString("name");
   config.listen = file.RequiredString("listen");
-  config.advertise = file.String("advertise", config.listen);
+  config.advertise = ReadAdvertised(file, config.listen);
   if (config.advertise.starts_with("0.0.0.0:") || config.advertise.starts_with("[::]:")) {
     file.Reject("advertise", "must give an address that other machines can reach");
   }

@@ -34,6 +34,11 @@ Result<ConfigFile> ConfigFile::Load(const std::string& path) {
   return file;
 }
 
+void ConfigFile::SetByFlag(const std::string& key, const std::string& value) {
+  values_[key] = value;
+  set_by_flag_.insert(key);
+}
+
 template <class T>
 T ConfigFile::Get(const std::string& key, T fallback, const char* kind) const {
   asked_.insert(key);
@@ -75,7 +80,8 @@ bool ConfigFile::Boolean(const std::string& key, bool fallback) const {
 }
 
 void ConfigFile::Reject(const std::string& key, const std::string& why) const {
-  if (problem_.ok()) problem_ = Error(Code::kInvalidArgument, path_, ": ", key, " ", why);
+  const std::string source = set_by_flag_.contains(key) ? "--" : path_ + ": ";
+  if (problem_.ok()) problem_ = Error(Code::kInvalidArgument, source, key, " ", why);
 }
 
 Status ConfigFile::Check() const {

@@ -18,6 +18,9 @@ class ConfigFile {
  public:
   static Result<ConfigFile> Load(const std::string& path);
 
+  // Overrides the file, for the flag of the same name.
+  void SetByFlag(const std::string& key, const std::string& value);
+
   bool Has(const std::string& key) const { return values_.contains(key); }
   std::string String(const std::string& key, std::string fallback = "") const;
   std::string RequiredString(const std::string& key) const;
@@ -41,6 +44,7 @@ class ConfigFile {
 
   std::string path_;
   std::map<std::string, Value> values_;
+  std::set<std::string> set_by_flag_;
   mutable std::set<std::string> asked_;
   mutable Status problem_;
 };

@@ -1,7 +1,6 @@
 #include "control/admission.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -11,6 +10,7 @@
 #include "control/input_rules.h"
 #include "control/levels.h"
 #include "control/placement.h"
+#include "control/plan_choice.h"
 #include "control/predecessor.h"
 #include "control/retention.h"
 #include "control/retry_keys.h"
@@ -22,10 +22,6 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kFewestSampledRequests = 20;
-// A sample this large is taken for the real traffic. A smaller one may have been a test.
-constexpr uint64_t kEstablishedRequests = 1000;
-constexpr double kLeastResemblance = 0.5;
 constexpr size_t kMaxOpenDrafts = 64;  // in each model
 constexpr size_t kDraftsKeptForWaysOut = 8;
 constexpr Duration kShortestIdleTimeout = 1s;
@@ -80,14 +76,9 @@ uint32_t ShardCountOf(const Catalog& catalog, const std::string& model) {
   return own != 0 ? own : catalog.shard_count;
 }
 
-const TableEntry* FindCurrentTable(const VersionRecord* current, const std::string& name) {
-  const auto position = current == nullptr ? std::nullopt : current->manifest.FindTable(name);
-  return position ? &current->manifest.tables[*position] : nullptr;
-}
-
 Result<DraftTable> CheckChange(const VersionRecord* current, const TableChange& change) {
   SHEAF_TRY(ValidateTableName(change.name));
-  const TableEntry* old = FindCurrentTable(current, change.name);
+  const TableEntry* old = FindTableIn(current, change.name);
   const bool laned =
       old != nullptr ? old->laned : current != nullptr && LanesNewTables(current->manifest.plan);
   DraftTable table{{change.name, {}, change.upserts.value_or(0), laned}, change.change};
@@ -115,52 +106,6 @@ bool ReplacesEverything(const Catalog& catalog, const DraftRecord& draft) {
          });
 }
 
-// Whether a request of either traffic has most of its IDs for these tables in common with one of the other.
-// If `last` read none of them, it says nothing against `seen`.
-bool Resembles(const Traffic& seen, const Traffic& last, const std::vector<TableChange>& tables) {
-  double last_ids = 0;
-  double in_both = 0;
-  double in_either = 0;
-  for (const TableChange& table : tables) {
-    if (table.change == ChangeKind::kDrop) continue;
-    const double before = IdsPerRequest(last, table.name);
-    const double now = IdsPerRequest(seen, table.name);
-    last_ids += before;
-    in_both += std::min(before, now);
-    in_either += std::max(before, now);
-  }
-  return last_ids == 0 || in_both >= kLeastResemblance * in_either;
-}
-
-Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, DraftRecord& draft) {
-  std::vector<TableEntry*> placed;
-  std::vector<TableEntry> entries;
-  for (DraftTable& table : draft.tables) {
-    if (table.change == ChangeKind::kDrop) continue;
-    placed.push_back(&table.entry);
-    entries.push_back(table.entry);
-    const TableEntry* old = FindCurrentTable(term.catalog.Current(draft.model), table.entry.name);
-    if (old != nullptr && table.entry.rows == 0) entries.back().rows = old->rows;  // the best guess
-  }
-  PlannerOptions options = term.options.planner;
-  options.shards = shards;
-  options.lanes = request.lanes.value_or(std::min(term.catalog.Model(draft.model).fixed_lanes, shards));
-  const VersionRecord* version = term.catalog.Current(draft.model);
-  const auto current = version != nullptr ? std::optional(version->manifest.plan) : std::nullopt;
-
-  // Nobody watches the plan of a rebuild, so it stays unless the tables have outgrown it, whatever the
-  // traffic.
-  SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(entries, {}, options, current));
-  const bool is_rebuild = request.kind == DraftKind::kPublish && !request.lanes;
-  if (!is_rebuild || planned.plan != current || planned.tables != entries) {
-    SHEAF_ASSIGN(planned,
-                 PlanPlacement(std::move(entries), PlanningTraffic(term, request), options, current));
-  }
-  draft.plan = planned.plan;
-  for (size_t i = 0; i < placed.size(); ++i) placed[i]->laned = planned.tables[i].laned;
-  return {};
-}
-
 Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope& scope, DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
   if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
@@ -186,6 +131,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   const VersionRecord* current = catalog.Current(draft.model);
   if (!ReplacesEverything(catalog, draft)) {
     draft.plan = current->manifest.plan;
+    PlaceLikePredecessor(term, draft);
     if (request.lanes.value_or(0) == 0 || request.lanes == draft.plan.lanes) return {};
     return Error(Code::kInvalidArgument,
                  "only a publish that replaces every table, or a rebalance, sets the lanes");
@@ -194,6 +140,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   const auto other = std::ranges::find(catalog.drafts, draft.model, &DraftRecord::model);
   if (other != catalog.drafts.end() && !request.lanes) {
     draft.plan = current != nullptr ? current->manifest.plan : other->plan;
+    PlaceLikePredecessor(term, draft);
     return {};
   }
   return ChoosePlan(term, request, ShardCountOf(catalog, draft.model), draft);
@@ -426,43 +373,6 @@ std::string DescribeOccupants(const Catalog& catalog, const std::string& model) 
 
 }  // namespace
 
-Traffic PlanningTraffic(const Term& term, const BeginDraft& request) {
-  if (request.traffic.requests > 0) return request.traffic;
-  Traffic seen = term.fleet.RouterTraffic(request.model);
-  const Traffic& last = term.catalog.Model(request.model).traffic;
-  if (seen.requests < kFewestSampledRequests) return last;
-  if (request.kind == DraftKind::kRebalance) return seen;
-  if (seen.requests < std::min(last.requests, kEstablishedRequests)) return last;
-  return last.requests < kEstablishedRequests || Resembles(seen, last, request.tables) ? seen : last;
-}
-
-std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog, const std::string& model) {
-  const VersionRecord* current = catalog.Current(model);
-  if (current == nullptr) return std::nullopt;
-  const Manifest& manifest = current->manifest;
-  const Plan plan = manifest.plan;
-  const Traffic traffic = term.fleet.RouterTraffic(model);
-  const PlanEstimate now = EstimatePlacement(plan, manifest.tables, traffic);
-  PlannerOptions options = term.options.planner;
-  if (plan.split() && std::ranges::none_of(manifest.tables, &TableEntry::laned))
-    return Cat(plan.shards - plan.wide_shards, " shards hold no table: run sheaf rebalance");
-  if (now.largest_shard_ratio > options.memory_factor)
-    return Cat("some shards store over ", options.memory_factor,
-               " times their even share: run sheaf rebalance");
-  if (traffic.requests < kEstablishedRequests) return std::nullopt;
-
-  options.shards = plan.shards;
-  options.lanes = std::min(catalog.Model(model).fixed_lanes, plan.shards);
-  const Result<PlannedPlacement> planned = PlanPlacement(manifest.tables, traffic, options, plan);
-  if (!planned.ok() || (planned->plan == plan && planned->tables == manifest.tables)) return std::nullopt;
-  if (now.busiest_shard_ratio > options.busiest_shard_ratio)
-    return Cat("some shards serve over ", options.busiest_shard_ratio,
-               " times the mean: run sheaf rebalance");
-  if (planned->estimate.cost >= now.cost) return std::nullopt;
-  return Cat("a new plan would cut the cost of a request from ", std::lround(now.cost), " calls to ",
-             std::lround(planned->estimate.cost), ": run sheaf rebalance");
-}
-
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const ModelScope& scope) {
   SHEAF_TRY(CheckLimits(term.catalog, request));
   SHEAF_TRY(CheckBase(term.catalog, request));
@@ -530,10 +440,7 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   if (request.asked != Ticket()) draft.asked = std::min(draft.asked, request.asked);
   next.EditModel(draft.model);
   draft.holders = takes_rows ? ChooseHolders(term, next, draft) : Holders(draft.plan.shards);
-  if (takes_rows && ReplacesEverything(next, draft)) {
-    draft.lanes = request.lanes;
-    draft.traffic = PlanningTraffic(term, request);
-  }
+  if (takes_rows && ReplacesEverything(next, draft)) draft.traffic = PlanningTraffic(term, request, draft);
   RememberTry(next, draft);
   next.drafts.push_back(std::move(draft));
   SHEAF_TRY(FitInCatalog(term, next));

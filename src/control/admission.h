@@ -9,14 +9,6 @@
 
 namespace sheaf {
 
-// The caller's traffic, or else the routers' if they have seen enough, or else that of the last plan. Nobody
-// watches the plan of a publish, so it takes the routers' only if that is no thinner than the last plan's,
-// and resembles it.
-Traffic PlanningTraffic(const Term& term, const BeginDraft& request);
-
-// Why the current version should be rebalanced, if it should: a plan outlives its tables and its traffic.
-std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog, const std::string& model);
-
 // Checks the request and chooses its plan. The draft has no id or holders yet. `scope` is the caller's.
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const ModelScope& scope);
 

@@ -115,6 +115,12 @@ Status CommandCalls::OnKeepVersions(KeepVersions request, const Leader::Reply& r
       request, [&] { return ChangeKeepVersions(term_, request).status(); }, Just(Encode(request)), reply);
 }
 
+Status CommandCalls::OnReserveStop(ReserveStop request, const Leader::Reply& reply) {
+  SHEAF_TRY(CheckWholeScope());
+  return Command(
+      request, [&] { return term_.reservations.Apply(term_, request); }, Just(Encode(Empty())), reply);
+}
+
 Status CommandCalls::OnLimitCaller(LimitCaller request, const Leader::Reply& reply) {
   SHEAF_TRY(CheckWholeScope());
   return Command(request, [&] { return ApplyCallerLimit(term_, request); }, Just(Encode(Empty())), reply);

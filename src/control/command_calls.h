@@ -24,6 +24,7 @@ class CommandCalls {
   Status OnChangeVersion(ChangeVersion request, const Leader::Reply& reply);
   Status OnDropModel(DropModel request, const Leader::Reply& reply);
   Status OnKeepVersions(KeepVersions request, const Leader::Reply& reply);
+  Status OnReserveStop(ReserveStop request, const Leader::Reply& reply);
   Status OnLimitCaller(LimitCaller request, const Leader::Reply& reply);
 
   // For a command that comes without those.

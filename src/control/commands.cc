@@ -18,6 +18,7 @@ std::string SubjectOf(const DropModel& request) { return Cat("the model ", reque
 std::string SubjectOf(const ChangeNode& request) { return Cat("the node ", request.node); }
 std::string SubjectOf(const KeepVersions&) { return "keep_versions"; }
 std::string SubjectOf(const LimitCaller& request) { return Cat("the caller ", request.name); }
+std::string SubjectOf(const ReserveStop& request) { return Cat("the reservation of ", request.holder); }
 std::string SubjectOf(const Recover&) { return "recovery"; }
 std::string SubjectOf(const Init&) { return "the founding"; }
 

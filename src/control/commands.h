@@ -17,6 +17,7 @@ std::string SubjectOf(const DropModel& request);
 std::string SubjectOf(const ChangeNode& request);
 std::string SubjectOf(const KeepVersions& request);
 std::string SubjectOf(const LimitCaller& request);
+std::string SubjectOf(const ReserveStop& request);
 std::string SubjectOf(const Recover& request);
 std::string SubjectOf(const Init& request);
 

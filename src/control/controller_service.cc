@@ -27,7 +27,7 @@ constexpr Duration kRollInterval = 1s;
 constexpr Duration kRollIntervalAtStart = 100ms;
 constexpr Duration kEtcdCheckInterval = 30s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 19> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 20> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -46,6 +46,7 @@ constexpr std::array<std::pair<uint16_t, Rights>, 19> kRoutes = {{
     {kRecover, kAdminRight},
     {kKeepVersions, kAdminRight},
     {kLimitCaller, kAdminRight},
+    {kReserveStop, kAdminRight},
     {kGetHistory, kAnyRight},
 }};
 

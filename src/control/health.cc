@@ -4,11 +4,11 @@
 #include <set>
 #include <tuple>
 
-#include "control/admission.h"
 #include "control/fitness.h"
 #include "control/levels.h"
 #include "control/models.h"
 #include "control/placement.h"
+#include "control/plan_choice.h"
 #include "control/proof.h"
 #include "control/retention.h"
 #include "control/seating.h"
@@ -323,15 +323,20 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication, 
   return status;
 }
 
-Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const ModelScope& scope) {
+Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const ModelScope& scope,
+                              const std::map<std::string, std::string>& reserved) {
   const Catalog& catalog = Shown(term);
   for (const std::string& name : request.nodes) {
     if (!catalog.members.contains(name)) return Error(Code::kNotFound, "no shard node is named ", name);
   }
   const auto stops = [&](const std::string& name) { return Lists(request.nodes, name); };
   const uint32_t needed = std::clamp<uint32_t>(catalog.replica_count - 1, 1, 2);
+  const auto name_holder = [&](const std::string& name) {
+    return Cat(reserved.at(name), " has reserved ", name);
+  };
   StopVerdict verdict;
   for (const std::string& name : request.nodes) {
+    if (reserved.contains(name)) verdict.reasons.push_back(name_holder(name));
     if (!term.saved && !term.fleet.IsUp(name))
       verdict.reasons.push_back(
           Cat("the leader has no proof of its catalog, and cannot tell what ", name, " holds"));
@@ -347,12 +352,15 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const 
       continue;
     }
     const uint32_t left = CountNodes(catalog.replicas[shard], [&](const std::string& name) {
-      return !stops(name) && term.reach.Answers(name, term.fleet) &&
+      return !stops(name) && !reserved.contains(name) && term.reach.Answers(name, term.fleet) &&
              IsUpToDate(term, name, shard, request.nodes);
     });
     if (left < needed) {
       verdict.reasons.push_back(
           Cat("shard ", shard, " would keep ", left, " up-to-date replicas, and needs ", needed));
+      for (const std::string& name : catalog.replicas[shard]) {
+        if (reserved.contains(name)) verdict.reasons.back() += Cat("; ", name_holder(name));
+      }
     }
   }
   for (const DraftRecord& draft : catalog.drafts) {
@@ -366,7 +374,7 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const 
   }
   // Two witnesses could never spare one, and then only publishes wait.
   const auto stays = [&](const WitnessId& witness) {
-    return !stops(witness.name) && IsLiveWitness(term, catalog, witness);
+    return !stops(witness.name) && !reserved.contains(witness.name) && IsLiveWitness(term, catalog, witness);
   };
   const std::vector<std::string> stopping =
       NameWitnesses(catalog, [&](const WitnessId& witness) { return stops(witness.name); });

@@ -9,6 +9,8 @@ namespace sheaf {
 
 ClusterStatus DescribeCluster(const Term& term, const Publication& publication, RecoveryStatus recovery,
                               const ModelScope& scope = {});
-Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const ModelScope& scope);
+// The nodes in `reserved`, each with its holder, count as stopped.
+Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const ModelScope& scope,
+                              const std::map<std::string, std::string>& reserved);
 
 }  // namespace sheaf

@@ -120,7 +120,7 @@ class Leader::Impl {
       return {};
     }
     if (type == kChangeVersion || type == kDropModel || type == kChangeNode || type == kKeepVersions ||
-        type == kRecover || type == kLimitCaller)
+        type == kRecover || type == kLimitCaller || type == kReserveStop)
       return commands_.Refusal();
     return {Code::kNotLeader, state_.WhyNotReady()};
   }
@@ -164,6 +164,8 @@ class Leader::Impl {
         return With(payload, commands_, &CommandCalls::OnKeepVersions, reply);
       case kLimitCaller:
         return With(payload, commands_, &CommandCalls::OnLimitCaller, reply);
+      case kReserveStop:
+        return With(payload, commands_, &CommandCalls::OnReserveStop, reply);
       case kGetHistory:
         reply(Encode(term_.in_force ? ListEvents(*term_.in_force, state_.scope) : EventList()));
         return {};
@@ -201,7 +203,8 @@ class Leader::Impl {
   Status OnCheckStop(CheckStop request, const Reply& reply) {
     return AfterRollCall(
         [this, request = std::move(request), scope = state_.scope]() -> Result<Bytes> {
-          SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term_, request, scope));
+          SHEAF_ASSIGN(const StopVerdict verdict,
+                       JudgeStop(term_, request, scope, term_.reservations.HoldersByNode(term_)));
           return Encode(verdict);
         },
         reply);
@@ -243,6 +246,7 @@ class Leader::Impl {
     MaintainMembers(term_);
     MaintainHolders(term_);
     retention_.Tick(term_);
+    term_.reservations.Expire(term_);
     ForgetUnmadeModels(term_.catalog);
     if (std::vector<std::string> clashes = term_.fleet.NameClashes(); clashes != logged_clashes_) {
       for (const std::string& clash : clashes) term_.Log(clash);

@@ -9,6 +9,7 @@
 #include "control/history.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
+#include "control/plan_choice.h"
 #include "control/retry_keys.h"
 #include "control/room.h"
 #include "control/served.h"
@@ -165,7 +166,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
     status.queued = obstacle && obstacle->ends_by_itself;
     if (const VersionRecord* current = term_.catalog.Current(request.model))
       status.current = current->manifest;
-    status.traffic = PlanningTraffic(term_, request);
+    status.traffic = PlanningTraffic(term_, request, draft);
     status.predecessor = draft.terms.predecessor;
     status.ticket = term_.NewTicket();
     if (!request.dry_run) waiting_[{request.model, request.key}] = term_.now();
@@ -422,7 +423,11 @@ void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
   ModelRecord& model = catalog.EditModel(draft.model);
   const uint32_t serial = draft.candidate->manifest.model_serial;
-  if (std::exchange(model.serial, serial) != serial) model.first = draft.candidate->manifest.number;
+  if (std::exchange(model.serial, serial) != serial) {
+    model.first = draft.candidate->manifest.number;
+    if (catalog.HasModel(draft.terms.predecessor))
+      model.predecessor = catalog.Model(draft.terms.predecessor).serial;
+  }
   if (draft.hold) {
     draft.candidate->lanes = draft.lanes;
     draft.candidate->traffic = draft.traffic;

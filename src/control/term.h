@@ -11,6 +11,7 @@
 #include "control/fleet.h"
 #include "control/options.h"
 #include "control/reach.h"
+#include "control/reservations.h"
 #include "control/spreading.h"
 #include "protocol/catalog.h"
 
@@ -22,6 +23,7 @@ struct Term {
   Fleet fleet;
   Reach reach;
   Spreader spreader;
+  Reservations reservations;
 
   // Every part edits this freely; the leader notices and saves it.
   Catalog catalog;

@@ -55,6 +55,8 @@ class CacheUpkeep final : private CacheKeeper::Host {
   HotListPtr steady_list();
   // Fills the cache from another router's list, and waits for that, for at most `timeout`.
   void FillFrom(HotList steady, Duration timeout);
+  // Between two of a router's, as in HotListKeeper.
+  void TakeAfter(const CacheUpkeep& other) { own_lists_->TakeAfter(*other.own_lists_); }
 
   // A router's: of callers that have no engine, and whatever else is added to it.
   TrafficTally& tally() { return traffic_; }

@@ -40,7 +40,25 @@ Duration HotListKeeper::TimeFor(const LookupSample& sample) const {
   return Duration(1s) / rate * (sample.ids.size() + sample.tables.size() + kOverheadIds);
 }
 
+void HotListKeeper::TakeAfter(const HotListKeeper& other) {
+  const std::lock_guard lock(other.mutex_);
+  loop_.Post([this, steady = other.steady_] {
+    if (has_observed_ || steady == steady_ || steady->ids.empty()) return;
+    Reserve(steady->ids.size());
+    bulk_.Post([this, steady] { inherited_ = steady; });
+    SetSteady(steady);
+  });
+}
+
+void HotListKeeper::SetSteady(HotListPtr steady) {
+  std::unique_lock lock(mutex_);
+  steady_.swap(steady);
+  lock.unlock();
+  on_change_();
+}
+
 void HotListKeeper::Observe(std::vector<LookupSample> samples) {
+  has_observed_ = true;
   size_t ids = 0;
   const HotListPtr before = surges_;
   for (LookupSample& sample : samples) {
@@ -61,7 +79,8 @@ void HotListKeeper::Count(const std::vector<LookupSample>& samples) {
   if (const size_t capacity = std::max(capacity_.load(), kLeastCapacity); capacity != counts_capacity_) {
     counts_ = IdCounts(capacity, RandomSeed());
     counts_capacity_ = capacity;
-    settled_ = false;
+    settled_ = inherited_ && inherited_->settled;
+    if (inherited_) counts_.Resume(*inherited_);
   }
   for (const LookupSample& sample : samples) {
     sample.ForEachFeature(
@@ -70,6 +89,7 @@ void HotListKeeper::Count(const std::vector<LookupSample>& samples) {
   if (counts_.total() >= std::max(counts_capacity_ * kMemoryPerListedId, kLeastMemory)) {
     counts_.Halve();
     settled_ = true;
+    inherited_.reset();
   }
   if (!std::exchange(rank_is_due_, true))
     bulk_.At(next_rank_, [this] { RunsWithinMemory([this] { Rank(); }); });
@@ -82,10 +102,7 @@ void HotListKeeper::Rank() {
   list.settled = settled_;
   rank_interval_ = std::clamp(rank_interval_ * 9 / 8, kFirstRankInterval, kLastRankInterval);
   next_rank_ = start + std::max(rank_interval_, (Now() - start) * kRestAfterRanking);
-  loop_.Post([this, steady = Stamp(std::move(list))] {
-    steady_ = steady;
-    on_change_();
-  });
+  loop_.Post([this, steady = Stamp(std::move(list))] { SetSteady(steady); });
 }
 
 }  // namespace sheaf

@@ -22,6 +22,9 @@ class HotListKeeper {
   // How many IDs the steady list should have room for. Growing much forgets the counts.
   void Reserve(size_t ids);
   void Observe(std::vector<LookupSample> samples);
+  // Until it has observed anything, the other's steady list becomes its own. Its samples then add to that
+  // one's counts, and so outweigh them as fast as they do any earlier traffic. Any thread.
+  void TakeAfter(const HotListKeeper& other);
 
   const HotListPtr& steady() const { return steady_; }
   const HotListPtr& surges() const { return surges_; }
@@ -31,6 +34,7 @@ class HotListKeeper {
  private:
   void Count(const std::vector<LookupSample>& samples);
   void Rank();
+  void SetSteady(HotListPtr steady);
 
   EventLoop& loop_;
   EventLoop& bulk_;
@@ -38,14 +42,18 @@ class HotListKeeper {
   std::atomic<size_t> capacity_ = 0;
   std::atomic<size_t> uncounted_ids_ = 0;
 
+  mutable std::mutex mutex_;  // for changing `steady_`, and for reading it on another thread
+
   // `loop_` only.
   SurgeDetector detector_{RandomSeed()};
   HotListPtr steady_ = std::make_shared<HotList>();
   HotListPtr surges_ = steady_;
+  bool has_observed_ = false;
 
   // `bulk_` only.
   IdCounts counts_{0, 0};
   size_t counts_capacity_ = 0;
+  HotListPtr inherited_;  // until the counts are first halved
   bool settled_ = false;
   bool rank_is_due_ = false;
   Duration rank_interval_{};

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <semaphore>
 #include <set>
 
 namespace sheaf {
@@ -25,6 +26,28 @@ TEST(HotListKeeper, RepeatsWithinALookupAreNoSurge) {
   loop.Stop();
   EXPECT_EQ(listed.size(), 1);
   EXPECT_TRUE(listed.contains(0));
+}
+
+TEST(HotListKeeper, ItsFirstSamplesAddToAnInheritedList) {
+  const auto samples = [](size_t count, uint64_t id) {
+    return std::vector(count, LookupSample::Of({"t"}, {1}, std::vector{id}));
+  };
+  EventLoop loop("lists");
+  std::counting_semaphore changed(0);
+  HotListKeeper old(loop, loop, [&] { changed.release(); });
+  HotListKeeper keeper(loop, loop, [&] { changed.release(); });
+  const auto ids_after = [&](const std::function<void()>& change) {
+    loop.Call(change);
+    changed.acquire();
+    return keeper.steady()->ids;
+  };
+  ids_after([&] { old.Observe(samples(4, 1)); });
+  ids_after([&] { old.Observe(samples(2, 2)); });
+  EXPECT_EQ(ids_after([&] { keeper.TakeAfter(old); }), (std::vector<uint64_t>{1, 2}));
+  EXPECT_EQ(ids_after([&] { keeper.Observe(samples(3, 3)); }), (std::vector<uint64_t>{1, 3, 2}));
+  keeper.TakeAfter(old);
+  loop.Call([&] { EXPECT_EQ(keeper.steady()->sampled, 9); });
+  loop.Stop();
 }
 
 }  // namespace

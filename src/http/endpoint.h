@@ -1,4 +1,5 @@
-// A role's HTTP endpoint: /metrics, /ready and, on controllers, the status page.
+// A role's HTTP endpoint: /metrics, /live, /ready and, on controllers, the status page. /live shows only that
+// the role's loop turns, so no other process can make it fail.
 #pragma once
 
 #include <cstddef>

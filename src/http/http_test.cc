@@ -70,6 +70,10 @@ TEST_F(HttpEndpointTest, SaysWhyItIsNotReady) {
   EXPECT_THAT(Ask("GET /ready HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
 }
 
+TEST_F(HttpEndpointTest, IsLiveWhileItIsNotReady) {
+  EXPECT_THAT(Ask("GET /live HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+}
+
 TEST_F(HttpEndpointTest, RefusesWhatItDoesNotServe) {
   EXPECT_THAT(Ask("GET /other HTTP/1.1\r\n\r\n"), StartsWith("HTTP/1.1 404"));
   EXPECT_THAT(Ask("POST / HTTP/1.1\r\n\r\n" + std::string(50'000, 'b')), StartsWith("HTTP/1.1 405"));

@@ -16,6 +16,7 @@ struct Response {
 
 Response Get(std::string_view path, const HttpHandlers& handlers) {
   if (path == "/metrics") return {"200 OK", RenderMetrics(), "text/plain; version=0.0.4; charset=utf-8"};
+  if (path == "/live") return {"200 OK", "live\n"};
   if (path == "/ready") {
     const Status ready = handlers.ready ? handlers.ready() : Status();
     if (ready.ok()) return {"200 OK", "ready\n"};
@@ -23,7 +24,7 @@ Response Get(std::string_view path, const HttpHandlers& handlers) {
   }
   if (path == "/" && handlers.status_page)
     return {"200 OK", handlers.status_page(), "text/html; charset=utf-8"};
-  return {"404 Not Found", "Try /metrics or /ready.\n"};
+  return {"404 Not Found", "Try /metrics, /live or /ready.\n"};
 }
 
 std::string Serialise(const Response& response, bool with_body = true) {

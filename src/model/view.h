@@ -65,10 +65,11 @@ struct View {
   std::map<std::string, uint32_t> models;  // only for routers: the serial of each but the default
   // The last few numbers that have been current in the model, or are coming, in order. Some may have retired.
   std::vector<uint64_t> served;
-  uint64_t first = 0;          // the number of a named model's first version; 0 if it is not known
-  std::vector<Uid> ancestors;  // as in ClusterId
+  uint64_t first = 0;                   // the number of a named model's first version; 0 if it is not known
+  std::vector<Uid> ancestors;           // as in ClusterId
+  std::optional<uint32_t> predecessor;  // the serial of the model whose hot lists it starts with
   SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming, model, model_serial, held,
-               others, published, released, models, served, first, ancestors)
+               others, published, released, models, served, first, ancestors, predecessor)
 
   ClusterId cluster_id() const { return {{}, cluster, ancestors}; }
 

@@ -15,8 +15,7 @@ constexpr uint64_t kBytesPerConnection = 64 << 10;  // a little more than an idl
 }  // namespace
 
 ConnectionQuota::Means ConnectionQuota::Means::OfProcess() {
-  static const uint64_t kMemoryBytes = AllowedMemoryBytes();
-  return {.open_files = OpenFileLimit(), .memory_bytes = kMemoryBytes};
+  return {.open_files = OpenFileLimit(), .memory_bytes = ServerLimits().memory_bytes};
 }
 
 void ConnectionQuota::Place::Release() {

@@ -90,6 +90,25 @@ bool MayBeAncestor(X509* authority, const Certificates& all, X509* own) {
          Any(all, lacks_issuer);
 }
 
+// Issuers often deliver only a root as the authority, and bundle the rest of the chain with the certificate.
+// That chain then counts as listed, so its lowest authority is trusted, and none above or beside it.
+void ListOwnIssuers(const Certificates& own, const Certificates& authorities) {
+  const auto at = [&](int i) { return sk_X509_value(own.get(), i); };
+  const auto proves = [](X509* issuer, X509* holder) {
+    const bool is_proven = Signed(issuer, holder) && X509_check_ca(issuer) != 0 &&
+                           X509_verify(holder, X509_get0_pubkey(issuer)) == 1;
+    ERR_clear_error();
+    return is_proven;
+  };
+  // A file that names an intermediate has said which it trusts.
+  if (Any(authorities, [](X509* listed) { return !IsRoot(listed); })) return;
+  int top = 0;
+  for (; !Any(authorities, [&](X509* root) { return proves(root, at(top)); }); ++top) {
+    if (top + 1 == sk_X509_num(own.get()) || !proves(at(top + 1), at(top))) return;
+  }
+  for (; top > 0; --top) X509_add_cert(authorities.get(), at(top), X509_ADD_FLAG_UP_REF);
+}
+
 int64_t UnixSecondsOf(const ASN1_TIME* moment) {
   tm parts{};
   ASN1_TIME_to_tm(moment, &parts);
@@ -309,6 +328,7 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
 
   SHEAF_ASSIGN(const Certificates authorities, ParseFile(files.ca, texts.ca));
   SHEAF_ASSIGN(const Certificates own, ParseFile(files.cert, texts.cert));
+  ListOwnIssuers(own, authorities);
   Result<std::set<std::string>> revoked = ParseRevocations(texts.ca);
   if (!revoked.ok()) return Unusable(files.ca, revoked.status().message());
   keys.ends->revoked = *std::move(revoked);

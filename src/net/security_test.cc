@@ -198,6 +198,31 @@ TEST_F(SecurityTest, ARootLetsNobodyInWhenTheAuthoritiesBelowItAreNotInTheFile) 
     EXPECT_EQ(Ask(Of(chain, {"deep"}), *server).status().code(), Code::kPermissionDenied) << chain[0];
 }
 
+TEST_F(SecurityTest, UnderOnlyARootTheAuthorityThatCameWithTheOwnCertificateIsTrustedAndNoOther) {
+  Sign("deep", "ours");
+  Sign("deep-node", "deep", {"node"});
+  Sign("deep-reader", "deep", {"read"});
+  Sign("stranger", "sibling", {"read"});
+  Sign("elder", "root", {"read"});
+  const Security node = AsShard(Of({"deep-node", "deep", "ours", "sibling"}, {"root"}));
+  const auto server = Serve(node);
+  EXPECT_TRUE(Ask(Of({"deep-reader", "deep", "ours"}, {"root"}), *server).ok());
+  EXPECT_TRUE(Ask(Of({"deep-reader"}, {"deep"}), *server).ok());
+  for (const Names& chain : {Names{"stranger", "sibling"}, {"reader", "ours"}, {"elder"}}) {
+    EXPECT_EQ(Ask(Of(chain, {"deep"}), *server).status().code(), Code::kPermissionDenied) << chain[0];
+    EXPECT_FALSE(node.VerifyClient(*ReadFile(Pem(chain))).ok());
+  }
+}
+
+TEST_F(SecurityTest, ABundledAuthorityIsNotTrustedUnderAnotherRootOrBesideAListedIntermediate) {
+  Sign("next", "next");
+  for (const Names& trusted : {Names{"next"}, {"root", "sibling"}})
+    EXPECT_FALSE(Security::LoadForServer(Of({"node", "ours", "root"}, trusted), Role::kShard, "n").ok());
+  Forget("root");
+  Sign("root", "root");
+  EXPECT_FALSE(Security::LoadForServer(Of({"node", "ours"}, {"root"}), Role::kShard, "n").ok());
+}
+
 TEST_F(SecurityTest, ARemovedAuthorityIsNotTrustedThroughItsRoot) {
   Sign("next", "next");
   Sign("next-node", "next", {"node"});

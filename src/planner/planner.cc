@@ -24,10 +24,8 @@ constexpr double kBatchBytes = 4 << 20;
 // Lanes need not earn their memory while the cluster stores no more than this.
 constexpr double kNearlyOneCopy = 1.05;
 constexpr size_t kTablesTriedWide = 16;  // see Fillings
-// With no sample, a request is taken to read so many bytes, in equal parts from every table. Memory is spent
-// on that guess only if it cuts the cost to this share.
-constexpr uint64_t kGuessedRequestBytes = 256 << 10;
-constexpr double kWorthwhileShareOfGuess = 0.5;
+// With no sample, a request is taken to have so many IDs, in equal parts from every table.
+constexpr uint64_t kGuessedIds = 4096;
 constexpr double kWorthwhileShareAmongGuesses = 0.95;
 
 // The sums over a set of tables.
@@ -273,19 +271,31 @@ class Planner {
   Weight all_;
 };
 
-// Marks the laned tables.
-Plan PlanFromShapes(std::vector<TableEntry>& tables, PlannerOptions options) {
-  options.worthwhile_share = kWorthwhileShareAmongGuesses;
-  Traffic guess{.requests = tables.size()};
-  for (const TableEntry& table : tables)
-    guess.ids[table.name] = kGuessedRequestBytes / std::max<size_t>(table.shape.row_bytes(), 1);
-  const Planner planner(tables, guess, options);
-  const Choice best = planner.Choose();
+// Marks the laned tables. Lanes that prove too wide cost a few calls, but a table that is wrongly left to the
+// routers costs all that is read of it. So the first choice is the plan for requests that are large enough to
+// call every shard, which lanes the most.
+Plan PlanFromShapes(std::vector<TableEntry>& tables, const PlannerOptions& options) {
+  Traffic usual{.requests = tables.size()};
+  Traffic large = usual;
+  const auto large_bytes = static_cast<uint64_t>(options.shards * kBytesWorthACall);
+  for (const TableEntry& table : tables) {
+    usual.ids[table.name] = kGuessedIds;
+    large.ids[table.name] = 1 + large_bytes / std::max<size_t>(table.shape.row_bytes(), 1);
+  }
   const Plan plain{.shards = options.shards};
-  if (!CutsCost(best.estimate, EstimatePlacement(plain, tables, guess), kWorthwhileShareOfGuess))
-    return plain;
-  planner.Fill(best.plan, best.kept_wide, &tables);
-  return best.plan;
+  const PlanEstimate without = EstimatePlacement(plain, tables, usual);
+  PlannerOptions among_guesses = options;
+  among_guesses.worthwhile_share = kWorthwhileShareAmongGuesses;
+  for (const Traffic& guess : {large, usual}) {
+    const Planner planner(tables, guess, among_guesses);
+    const Choice best = planner.Choose();
+    std::vector<TableEntry> placed = tables;
+    planner.Fill(best.plan, best.kept_wide, &placed);
+    if (!CutsCost(EstimatePlacement(best.plan, placed, usual), without, options.worthwhile_share)) continue;
+    tables = std::move(placed);
+    return best.plan;
+  }
+  return plain;
 }
 
 }  // namespace

@@ -52,8 +52,7 @@ struct PlannedPlacement {
 //
 // With a free lane count, it finds the cheapest plan within the limits, and takes the cheapest of those with
 // the fewest lanes, or nearly no added memory, that this does not beat by a worthwhile amount.
-// With no traffic, all tables count as
-// read alike, and the plan is plain unless lanes would halve the cost.
+// With no traffic, a request is taken to have thousands of IDs, from all tables alike.
 //
 // With a fixed lane count, every table that is read and fits the budget is laned, the most read for its size
 // first, unless a split plan is worthwhile. With no traffic, all tables count as read alike.

@@ -210,7 +210,7 @@ TEST(PlannerTest, ALargerBudgetBuysNarrowerLanes) {
   EXPECT_EQ(Flat().Planned({.shards = 60, .memory_factor = 4.1}).plan.lane_size(), 15);
 }
 
-TEST(PlannerTest, WithoutTrafficSmallTablesGetLanesIfThatWouldHalveTheCost) {
+TEST(PlannerTest, WithoutTrafficLanesAreMadeWhereTheyPay) {
   for (const uint32_t dim : {32, 128}) {
     const Workload workload = Kestrel(dim);
     const PlannedPlacement guessed = *PlanPlacement(workload.tables, {}, {.shards = 60});
@@ -219,8 +219,20 @@ TEST(PlannerTest, WithoutTrafficSmallTablesGetLanesIfThatWouldHalveTheCost) {
     EXPECT_EQ(guessed.tables, sampled.tables);
   }
   EXPECT_EQ(PlanPlacement(Kestrel().tables, {}, {.shards = 12})->plan, Plan{12});
-  EXPECT_EQ(PlanPlacement(Flat().tables, {}, {.shards = 60})->plan, Plan{60});
+  EXPECT_EQ(PlanPlacement(Flat().tables, {}, {.shards = 60})->plan, Flat().Planned({.shards = 60}).plan);
+  EXPECT_EQ(PlanPlacement(Flat().tables, {}, {.shards = 180})->plan, Plan{180});
   EXPECT_EQ(PlanPlacement(Kestrel().tables, {}, {.shards = 60}, Plan{60})->plan, Plan{60});
+}
+
+TEST(PlannerTest, AGuessedPlanCostsAboutAsMuchAsASampledOneAtAnyShardCount) {
+  for (const Workload& workload : {Kestrel(32), Kestrel(128), Flat()}) {
+    for (const uint32_t shards : {45, 60, 75, 90, 120, 180, 240, 333, 500}) {
+      const PlannedPlacement guessed = *PlanPlacement(workload.tables, {}, {.shards = shards});
+      EXPECT_LT(EstimatePlacement(guessed.plan, guessed.tables, workload.traffic).cost,
+                1.1 * workload.Planned({.shards = shards}).estimate.cost)
+          << shards;
+    }
+  }
 }
 
 TEST(PlannerTest, WithoutTrafficAFixedLaneCountIsKept) {

@@ -23,6 +23,7 @@ inline constexpr uint16_t kKeepVersions = 129;  // KeepVersions -> KeepVersions
 inline constexpr uint16_t kDropModel = 151;     // DropModel -> Empty
 inline constexpr uint16_t kLimitCaller = 141;   // LimitCaller -> Empty
 inline constexpr uint16_t kInit = 142;          // Init -> Empty
+inline constexpr uint16_t kReserveStop = 143;   // ReserveStop -> Empty
 // This takes any right.
 inline constexpr uint16_t kGetHistory = 140;  // Empty -> EventList
 // This needs the publish right.
@@ -214,11 +215,24 @@ struct CheckStop {
 
 // Safe means that every shard that they hold keeps two live replicas with all retained versions (one, if the
 // cluster has only two replicas a shard), that a majority of three or more witnesses stays up, and that none
-// of them holds rows of an open draft.
+// of them holds rows of an open draft or is reserved. Reserved nodes count as stopped.
 struct StopVerdict {
   bool safe = false;
   std::vector<std::string> reasons;  // why not
   SHEAF_FIELDS(safe, reasons)
+};
+
+inline constexpr size_t kMaxHolderBytes = 64;
+inline constexpr Duration kLongestReservation = 24h;
+
+// Replaces what the holder has reserved, so with no nodes it releases. kConflict unless they are safe to
+// stop.
+struct ReserveStop {
+  std::string holder;
+  std::vector<std::string> nodes;
+  Duration lasts{};
+  CommandTicket ticket;
+  SHEAF_FIELDS(holder, nodes, lasts, ticket)
 };
 
 enum class NodeAction : uint8_t {

@@ -219,11 +219,17 @@ bool MayReplace(const Catalog& offered, const CatalogStamp& held, const std::str
   return Supersedes(offered.stamp, held) && !IsOtherHistory(offered, held, node);
 }
 
+const TableEntry* FindTableIn(const VersionRecord* version, std::string_view name) {
+  const auto position = version == nullptr ? std::nullopt : version->manifest.FindTable(name);
+  return position ? &version->manifest.tables[*position] : nullptr;
+}
+
 View MakeView(const Catalog& catalog, const GetViewRequest& request) {
   View view;
   view.model = request.model;
   view.model_serial = catalog.Model(request.model).serial;
   view.first = catalog.Model(request.model).first;
+  view.predecessor = catalog.Model(request.model).predecessor;
   view.served = ServedLately(catalog, request.model);
   view.published = view.released = catalog.stamp.published;
   for (const auto& [name, model] : catalog.models) {

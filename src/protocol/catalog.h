@@ -126,6 +126,9 @@ struct VersionRecord {
   std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
 };
 
+// Null if there is no version, or it has no such table.
+const TableEntry* FindTableIn(const VersionRecord* version, std::string_view name);
+
 // One number for the content of one shard of a version. `tables` is in the manifest's order.
 uint64_t ShardChecksum(std::span<const Digest> tables);
 
@@ -318,9 +321,10 @@ struct ModelRecord {
   NumberSet served;                   // the numbers that have been current, less the oldest
   std::vector<ServedVersion> recent;  // oldest first
   uint64_t meta_changed_in = 0;
-  uint64_t first = 0;  // a named model's first number; 0 if an earlier release published it
+  uint64_t first = 0;                   // a named model's first number; 0 if an earlier release published it
+  std::optional<uint32_t> predecessor;  // the serial of the model that its first version took after
   SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
-               meta_changed_in, first)
+               meta_changed_in, first, predecessor)
 };
 
 // A change that someone made, for `sheaf history`.
@@ -339,6 +343,13 @@ struct CommandRecord {
   Uid attempt;
   uint64_t subject = 0;  // a hash of what it concerns
   SHEAF_FIELDS(attempt, subject)
+};
+
+// Leave to stop a node (control/reservations.h).
+struct Reservation {
+  std::string holder;
+  Duration lasts{};
+  SHEAF_FIELDS(holder, lasts)
 };
 
 struct Catalog {
@@ -393,6 +404,7 @@ struct Catalog {
   std::vector<Uid> ancestors;  // as in ClusterId
   bool just_restored = false;  // no leader has saved it since it got its founding
   NumberSet skipped_earlier;
+  std::map<std::string, Reservation> reservations;  // by node
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
@@ -400,7 +412,7 @@ struct Catalog {
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
                commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
-               skipped_earlier)
+               skipped_earlier, reservations)
 
   // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
   NumberSet Skipped() const;

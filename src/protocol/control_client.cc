@@ -293,6 +293,10 @@ Result<KeepVersions> ControlClient::Keep(const KeepVersions& request) {
                        : Call<KeepVersions>(kKeepVersions, request);
 }
 
+Status ControlClient::Reserve(const ReserveStop& request) {
+  return Command<Empty>(kReserveStop, request).status();
+}
+
 Status ControlClient::Limit(const LimitCaller& request) {
   return Command<Empty>(kLimitCaller, request).status();
 }

@@ -82,6 +82,7 @@ class ControlClient {
   Status Drop(const std::string& model, bool force);
   Status Decide(const Recover& request);
   Result<KeepVersions> Keep(const KeepVersions& request);
+  Status Reserve(const ReserveStop& request);
   Status Limit(const LimitCaller& request);
 
  private:

@@ -11,13 +11,22 @@
 
 namespace sheaf {
 
+struct ShardRange {
+  uint32_t first = 0;
+  uint32_t end = kMaxShards;
+
+  bool Contains(uint32_t shard) const { return first <= shard && shard < end; }
+};
+
 // After a failure it must not be used again.
 class Partitioner {
  public:
   // Takes the next encoded message for all the holders of a shard.
   using Sink = std::function<Status(uint32_t shard, uint16_t type, Bytes message)>;
 
-  Partitioner(Plan plan, Uid draft, Uid upload, Sink sink, std::optional<uint32_t> part = {});
+  // Only `shards` get messages.
+  Partitioner(Plan plan, Uid draft, Uid upload, Sink sink, std::optional<uint32_t> part = {},
+              ShardRange shards = {});
   Partitioner(const Partitioner&) = delete;
   Partitioner& operator=(const Partitioner&) = delete;
 
@@ -32,6 +41,7 @@ class Partitioner {
 
  private:
   Sink sink_;
+  ShardRange shards_;
   std::vector<MessagePacker> packers_;  // By shard.
   ShardSorter sorter_;
 };

@@ -53,6 +53,11 @@ void HotListService::FillCacheLikeAnotherRouter(const std::string& own_name, con
   }
 }
 
+void HotListService::TakeAfter(const HotListService& predecessor) {
+  lists_.TakeAfter(predecessor.lists_);
+  engine_.cache_upkeep().TakeAfter(predecessor.engine_.cache_upkeep());
+}
+
 void HotListService::OnSample(LookupSample sample, const Responder& responder) {
   const Time now = Now();
   next_turn_ =

@@ -29,6 +29,9 @@ class HotListService {
   // the fill. With no other router that answers, it does nothing.
   void FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security);
 
+  // Until this model has samples of its own, its clients and its cache get the other's steady lists.
+  void TakeAfter(const HotListService& predecessor);
+
  private:
   struct Watcher {
     WatchHotLists request;

@@ -373,6 +373,7 @@ void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
 void Router::Beat() {
   const RouterState state = models_->Follow();
   models_->ShareCache();
+  models_->PassOnHotLists();
   RouterHeartbeat heartbeat = metrics_.Summarise(state.version, Now());
   heartbeat.level = kHighestLevel;
   heartbeat.router = self_;

@@ -135,6 +135,14 @@ void ServedModels::ShareCache() {
   });
 }
 
+void ServedModels::PassOnHotLists() {
+  for (const std::unique_ptr<ServedModel>& model : named_) {
+    const std::shared_ptr<const View> view = model->engine.directory().view();
+    if (!view || !view->predecessor) continue;
+    With(*view->predecessor, [&](ServedModel& earlier) { model->hot_lists.TakeAfter(earlier.hot_lists); });
+  }
+}
+
 Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
   Directory& directory = default_->engine.directory();
   SHEAF_TRY(directory.outage());

@@ -75,6 +75,8 @@ class ServedModels {
   RouterState Follow();
   // Divides a configured `cache_bytes` among the models by their traffic. Call it every second.
   void ShareCache();
+  // Gives each model that has had no traffic yet the hot lists of its predecessor. Likewise.
+  void PassOnHotLists();
   // The reply to kGetView. A router that reaches no node does not say that there is nothing newer.
   Result<Bytes> AnswerView(const GetViewRequest& request);
 

@@ -357,7 +357,7 @@ void NodeAgent::UpdateMetrics() const {
   metrics.copies_held.Set(summary.held);
   metrics.copies_missing.Set(summary.missing);
   metrics.memory_bytes.Set(static_cast<double>(usage.memory_bytes));
-  metrics.memory_limit_bytes.Set(static_cast<double>(context_.options.memory_limit_bytes));
+  metrics.memory_limit_bytes.Set(static_cast<double>(context_.options.RowLimitBytes()));
   metrics.disk_bytes.Set(static_cast<double>(usage.disk_bytes));
 }
 
@@ -372,7 +372,7 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   }
   heartbeat.required = read_path_.news().required();
   heartbeat.leased = gossip_.leased();
-  heartbeat.usage.memory_limit_bytes = context_.options.memory_limit_bytes;
+  heartbeat.usage.memory_limit_bytes = context_.options.RowLimitBytes();
   heartbeat.usage.clients = read_path_.clients().count();
   heartbeat.usage.has_clients = heartbeat.usage.clients > 0;
   heartbeat.usage.read_models = read_path_.models().ReadInLastMinute(context_.host.Now());

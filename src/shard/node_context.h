@@ -10,10 +10,14 @@
 #include "base/random.h"
 #include "protocol/catalog.h"
 #include "shard/node_host.h"
+#include "store/page_heap.h"
 
 namespace sheaf {
 
 struct NodeOptions {
+  // The limit in force, which follows the container's.
+  uint64_t RowLimitBytes() const { return PageHeap::LimitNow(memory_limit_bytes); }
+
   NodeDescription self;
   std::string cluster_name;              // empty if the configuration gives none
   std::vector<std::string> controllers;  // addresses

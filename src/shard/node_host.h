@@ -47,6 +47,9 @@ class NodeHost {
   virtual void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
                     ReplyTask done) = 0;
 
+  // Closes the connections that have carried rows to drafts, unless a call is in flight.
+  virtual void CloseUploads() = 0;
+
   // A burst of heavy work is over, so its buffers should go back to the system.
   virtual void ReleaseSpareMemory() = 0;
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/partitioner.h"
 #include "protocol/write_messages.h"
 
 namespace sheaf {
@@ -14,64 +13,24 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 2s;
 constexpr Duration kRefusalPause = 200ms;
 constexpr uint32_t kMaxRefusals = 8;
-// Every sender talks to every node. All at once, the TLS handshakes outlast their timeouts and start again.
-constexpr size_t kMaxActiveTargets = 4;
+constexpr uint32_t kShardsInAPass = 8;
+// All at once, the senders' TLS handshakes outlast their timeouts and start again.
+constexpr size_t kMaxActiveShards = 2;
+// A holder may delay a pass by this much more than the pass takes without it.
+constexpr Duration kDelayLimit = 2s;
 constexpr Duration kFinishTimeout = 2 * kControlHold;
 constexpr Duration kFinishPause = 500ms;
 
-// The tables that this shard of the source sends: only one lane sends the laned ones.
-Copy TablesToSend(const Copy& source, const Manifest& manifest) {
-  std::vector<std::string> names;
-  for (const TableEntry& table : manifest.tables) {
-    if (Placement(manifest.plan, table).CopyOn(source.key().shard) == 0U) names.push_back(table.name);
-  }
-  return source.Select(names);
+// In random order, so that senders spread out.
+std::vector<ShardRange> DealPasses(NodeContext& context, uint32_t shards) {
+  std::vector<ShardRange> passes;
+  for (uint32_t first = 0; first < shards; first += kShardsInAPass)
+    passes.push_back({first, first + kShardsInAPass});
+  context.Shuffle(passes);
+  return passes;
 }
 
 }  // namespace
-
-// Turns the source's rows into messages for the shards of the new plan.
-class RebalanceUpload::Splitter {
- public:
-  Splitter(const DraftRecord& draft, Uid upload, CopyHandle source, const Manifest& manifest)
-      : draft_(draft),
-        source_(std::move(source)),
-        tables_(TablesToSend(*source_, manifest)),
-        partitioner_(
-            draft.plan, draft.id, upload,
-            [this](uint32_t shard, uint16_t type, Bytes payload) {
-              step_.messages.push_back({shard, type, std::move(payload)});
-              return Status();
-            },
-            source_->key().shard) {}
-
-  Result<Step> Next(size_t max_bytes) {
-    const ScanChunk chunk = tables_.Scan(cursor_, max_bytes);
-    if (chunk.damaged) return Error(Code::kCorrupt, source_->key(), " is damaged in memory");
-    cursor_ = chunk.next;
-    for (const RecordBatch& batch : chunk.batches) {
-      const DraftTable* table = draft_.FindTable(batch.table);
-      if (table == nullptr || table->entry.shape.row_bytes() != batch.row_bytes) {
-        return Error(Code::kInternal, "the rebalance does not list table ", batch.table, " as it is");
-      }
-      std::vector<uint64_t> ids(batch.upserts());
-      std::ranges::copy(batch.ids.span(), reinterpret_cast<std::byte*>(ids.data()));
-      SHEAF_TRY(partitioner_.Upsert(table->entry, ids, batch.rows));
-      step_.rows += ids.size();
-    }
-    step_.last = chunk.done;
-    if (chunk.done) SHEAF_TRY(partitioner_.Finish());
-    return std::exchange(step_, {});
-  }
-
- private:
-  DraftRecord draft_;
-  CopyHandle source_;
-  Copy tables_;
-  ScanCursor cursor_;
-  Step step_;
-  Partitioner partitioner_;
-};
 
 RebalanceUpload::RebalanceUpload(NodeContext& context, const CatalogKeeper& catalogs,
                                  const ControllerLink& link, const DraftRecord& draft, Uid upload,
@@ -80,8 +39,10 @@ RebalanceUpload::RebalanceUpload(NodeContext& context, const CatalogKeeper& cata
       catalogs_(catalogs),
       link_(link),
       finish_{.draft = {draft.id, draft.key}, .number = source->key().shard, .part = {.upload = upload}},
-      splitter_(std::make_shared<Splitter>(draft, finish_.part.upload, std::move(source),
-                                           catalogs.known().FindVersion(draft.source)->manifest)) {
+      splitter_(std::make_shared<RebalanceSplitter>(draft, finish_.part.upload, std::move(source),
+                                                    catalogs.known().FindVersion(draft.source)->manifest,
+                                                    DealPasses(context, draft.plan.shards))) {
+  finish_.part.upserts = splitter_->rows();
   for (const auto& names : draft.holders) {
     auto& targets = targets_.emplace_back();
     for (const std::string& name : names) targets.push_back({.node = name});
@@ -91,8 +52,14 @@ RebalanceUpload::RebalanceUpload(NodeContext& context, const CatalogKeeper& cata
 void RebalanceUpload::Start(uint32_t fewest_holders, std::function<void(const Status&)> on_failure) {
   fewest_holders_ = fewest_holders;
   on_failure_ = std::move(on_failure);
+  pass_began_ = context_.host.Now();
   Scan();
-  PingSlowTargets();
+  CheckSlowTargets();
+}
+
+void RebalanceUpload::Cancel() {
+  stopped_ = true;
+  context_.host.CloseUploads();
 }
 
 void RebalanceUpload::Scan() {
@@ -105,20 +72,20 @@ void RebalanceUpload::Scan() {
 void RebalanceUpload::OnScanned(const Result<Step>& step) {
   if (stopped_) return;
   if (!step.ok()) return Fail(step.status());
-  finish_.part.upserts += step->rows;
+  ends_pass_ = step->ends_pass;
   scanned_all_ = step->last;
   uint64_t bytes = 0;
-  ++busy_targets_;  // stands for this step, in case it has no messages
   for (const Message& message : step->messages) {
     for (Target& target : targets_[message.shard]) {
       if (!target.failure.ok()) continue;
       target.queue.push_back(message);
       bytes += message.payload.size();
-      if (target.queue.size() == 1) waiting_.push_back(&target);
+      if (target.queue.size() == 1) ++busy_targets_;
+      waiting_.insert(message.shard);
     }
   }
   next_scan_at_ = context_.host.Now() + context_.options.BulkTime(bytes);
-  OnTargetIdle();
+  Proceed();
 }
 
 std::string RebalanceUpload::AddressOf(const Target& target) const {
@@ -141,10 +108,12 @@ void RebalanceUpload::OnAnswer(Target& target, const Status& status) {
   if (stopped_ || !target.failure.ok()) return;
   if (status.ok()) {
     target.refusals = 0;
+    const uint32_t shard = target.queue.front().shard;
     target.queue.pop_front();
     if (!target.queue.empty()) return Send(target);
-    target.sent_at = kNever;
-    OnTargetIdle();
+    target.delay += LagOf(target);
+    target.sent_at = target.lags_since = kNever;
+    OnTargetIdle(shard);
   } else if (status.code() == Code::kOverloaded ||
              (status.code() == Code::kUnavailable && ++target.refusals <= kMaxRefusals)) {
     context_.host.After(kRefusalPause, [self = shared_from_this(), &target] { self->Send(target); });
@@ -164,19 +133,46 @@ void RebalanceUpload::GiveUp(Target& target, const Status& failure) {
   if (left == 0) return Fail(target.failure.Within(Cat("no holder of shard ", shard, " takes rows")));
   if (left < fewest_holders_)
     return Fail(target.failure.Within(Cat("too few holders of shard ", shard, " take rows")));
-  OnTargetIdle();
+  OnTargetIdle(shard);
 }
 
-void RebalanceUpload::OnTargetIdle() {
+void RebalanceUpload::OnTargetIdle(uint32_t shard) {
   --busy_targets_;
-  while (busy_targets_ < kMaxActiveTargets && !waiting_.empty()) {
-    std::swap(waiting_[context_.random.Below(waiting_.size())], waiting_.back());  // senders spread out
-    Target& next = *waiting_.back();
-    waiting_.pop_back();
-    ++busy_targets_;
-    Send(next);
+  std::vector<Target>& targets = targets_[shard];
+  const auto is_idle = [](const Target& target) { return target.queue.empty(); };
+  const auto done = std::ranges::count_if(
+      targets, [&](const Target& target) { return is_idle(target) && target.failure.ok(); });
+  if (done >= 2 || std::ranges::all_of(targets, is_idle)) {
+    active_.erase(shard);
+    for (Target& target : targets) {
+      if (!is_idle(target)) target.lags_since = std::min(target.lags_since, context_.host.Now());
+    }
+  }
+  Proceed();
+}
+
+// Until the next step is due, waiting costs nothing.
+Duration RebalanceUpload::LagOf(const Target& target) const {
+  const Time now = context_.host.Now();
+  return now - std::min(std::max(target.lags_since, next_scan_at_), now);
+}
+
+bool RebalanceUpload::HoldsUp(const Target& target) const {
+  return target.lags_since != kNever &&
+         2 * (target.delay + LagOf(target)) > context_.host.Now() - pass_began_ + kDelayLimit;
+}
+
+void RebalanceUpload::Proceed() {
+  while (active_.size() < kMaxActiveShards && !waiting_.empty()) {
+    const uint32_t shard = waiting_.extract(waiting_.begin()).value();
+    active_.insert(shard);
+    for (Target& target : targets_[shard]) Send(target);
   }
   if (busy_targets_ > 0) return;
+  if (ends_pass_) {
+    context_.host.CloseUploads();
+    pass_began_ = context_.host.Now();
+  }
   if (!scanned_all_) {
     return context_.host.After(std::max(next_scan_at_ - context_.host.Now(), Duration()),
                                [self = shared_from_this()] { self->Scan(); });
@@ -185,10 +181,11 @@ void RebalanceUpload::OnTargetIdle() {
   TellController();
 }
 
-void RebalanceUpload::PingSlowTargets() {
+void RebalanceUpload::CheckSlowTargets() {
   if (stopped_ || splitter_ == nullptr) return;
   for (auto& targets : targets_) {
     for (Target& target : targets) {
+      if (HoldsUp(target)) GiveUp(target, Error(Code::kDeadlineExceeded, "it is much slower than its peers"));
       if (target.sent_at > context_.host.Now() - kPingInterval) continue;
       context_.host.Call(AddressOf(target), kWriterPing, Encode(Empty()), kPingTimeout,
                          [self = shared_from_this(), &target](const Result<Bytes>& reply) {
@@ -196,7 +193,7 @@ void RebalanceUpload::PingSlowTargets() {
                          });
     }
   }
-  context_.host.After(kPingInterval, [self = shared_from_this()] { self->PingSlowTargets(); });
+  context_.host.After(kPingInterval, [self = shared_from_this()] { self->CheckSlowTargets(); });
 }
 
 void RebalanceUpload::TellController() {
@@ -208,7 +205,7 @@ void RebalanceUpload::TellController() {
 }
 
 void RebalanceUpload::Fail(const Status& failure) {
-  stopped_ = true;
+  Cancel();
   on_failure_(failure);
 }
 

@@ -5,19 +5,20 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/draft_messages.h"
 #include "shard/catalog_keeper.h"
 #include "shard/controller_link.h"
-#include "store/copy.h"
+#include "shard/rebalance_splitter.h"
 
 namespace sheaf {
 
 // It scans a step, sends what that yields, and waits for every holder before the next, so its memory does not
-// grow with the shard. A holder that fails or falls silent is given up, and fetches the sealed copy from a
-// peer.
+// grow with the shard. A holder that fails, falls silent, or keeps two others waiting is given up, and gets
+// the rows from a peer.
 class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
  public:
   RebalanceUpload(NodeContext& context, const CatalogKeeper& catalogs, const ControllerLink& link,
@@ -26,28 +27,19 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   // Runs until it is cancelled, telling the controller again and again once it has sent everything. If some
   // shard's holders fall below `fewest_holders`, it stops and calls `on_failure`.
   void Start(uint32_t fewest_holders, std::function<void(const Status&)> on_failure);
-  void Cancel() { stopped_ = true; }
+  void Cancel();
 
  private:
-  class Splitter;
-
-  struct Message {
-    uint32_t shard = 0;
-    uint16_t type = 0;
-    Bytes payload;
-  };
-
-  struct Step {
-    std::vector<Message> messages;
-    uint64_t rows = 0;
-    bool last = false;
-  };
+  using Message = RebalanceSplitter::Message;
+  using Step = RebalanceSplitter::Step;
 
   struct Target {
     std::string node;
     std::deque<Message> queue;  // the first is in flight
     Time sent_at = kNever;      // while it has its turn
     uint32_t refusals = 0;      // in a row
+    Time lags_since = kNever;   // two others of its shard have taken this step
+    Duration delay{};           // that its lags have cost in earlier steps
     Status failure;
   };
 
@@ -56,8 +48,11 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   void Send(Target& target);
   void OnAnswer(Target& target, const Status& status);
   void GiveUp(Target& target, const Status& failure);
-  void OnTargetIdle();
-  void PingSlowTargets();
+  void OnTargetIdle(uint32_t shard);
+  void Proceed();
+  bool HoldsUp(const Target& target) const;
+  Duration LagOf(const Target& target) const;
+  void CheckSlowTargets();
   void TellController();
   void Fail(const Status& failure);
   std::string AddressOf(const Target& target) const;
@@ -69,10 +64,13 @@ class RebalanceUpload : public std::enable_shared_from_this<RebalanceUpload> {
   uint32_t fewest_holders_ = 1;
 
   FinishPart finish_;
-  std::shared_ptr<Splitter> splitter_;        // used on the memory lane only
-  std::vector<std::vector<Target>> targets_;  // by shard; never resized
+  std::shared_ptr<RebalanceSplitter> splitter_;  // used on the memory lane only
+  std::vector<std::vector<Target>> targets_;     // by shard; never resized
   size_t busy_targets_ = 0;
-  std::vector<Target*> waiting_;  // for their turn, with messages queued
+  std::set<uint32_t> waiting_;  // shards with messages queued, for their turn
+  std::set<uint32_t> active_;   // those that have it
+  Time pass_began_;
+  bool ends_pass_ = false;
   bool scanned_all_ = false;
   Time next_scan_at_;
   bool stopped_ = false;

@@ -5,7 +5,6 @@
 #include <csignal>
 #include <limits>
 
-#include "base/cgroup.h"
 #include "base/log.h"
 #include "base/thread.h"
 #include "config/cluster_config.h"
@@ -18,13 +17,8 @@ namespace {
 
 constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
 constexpr int64_t kMaxReplica = 255;
-constexpr int64_t kDefaultMemoryPercent = 80;
 constexpr int64_t kLeastRepairBytesPerS = 1024;
 constexpr std::chrono::seconds kLongestScrubInterval = std::chrono::days(365);
-
-int64_t DefaultMemoryLimit() {
-  return static_cast<int64_t>(AllowedMemoryBytes()) * kDefaultMemoryPercent / 100;
-}
 
 std::optional<Seat> ReadWish(const ConfigFile& file) {
   const Seat seat{.shard = static_cast<uint32_t>(file.Integer("shard", 0, 0, kMaxShards - 1)),
@@ -40,7 +34,7 @@ NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
                                .boot = node.boot},
                       .controllers = node.controllers,
                       .seeds = node.seeds};
-  options.memory_limit_bytes = file.Integer("memory_limit_bytes", DefaultMemoryLimit(), 1, kLargest);
+  options.memory_limit_bytes = file.Integer("memory_limit_bytes", PageHeap::kDefaultLimit, 1, kLargest);
   options.repair_bytes_per_s =
       file.Integer("repair_bytes_per_s", static_cast<int64_t>(options.repair_bytes_per_s),
                    kLeastRepairBytesPerS, kLargest);

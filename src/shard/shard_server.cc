@@ -221,7 +221,6 @@ void ShardServer::Call(const std::string& address, uint16_t type, Bytes request,
 }
 
 void ShardServer::ReleaseSpareMemory() {
-  upload_client_.CloseUnused();  // a rebalance leaves one connection to every node
   // Trimming locks the serving threads' heaps too, so it must not be done at low priority.
   const Task trim = [] {
     Bytes::EmptyPool();

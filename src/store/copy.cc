@@ -91,7 +91,8 @@ Copy Copy::Select(std::span<const std::string> names) const {
   return {key_, std::move(tables), std::move(snapshots)};
 }
 
-ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base) const {
+ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base,
+                     const ScanFilter& filter) const {
   ScanChunk chunk{.next = cursor};
   ScanCursor& next = chunk.next;
   size_t bytes = 0;
@@ -99,13 +100,15 @@ ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* bas
     const CopyTable& table = tables_[next.table];
     const Snapshot& target = *snapshots_[next.table];
     const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
-    const uint64_t content = Mix(table.digest.checksum) + (old != nullptr ? old->digest().checksum : 0);
+    const uint64_t content =
+        Mix(table.digest.checksum) + (old != nullptr ? old->digest().checksum : 0) + filter.name;
     // Before the order is made: a damaged ID would shift every position, for whoever takes the scan over too.
     const bool begins = next.content != content || next.position == 0;
     if (begins && (!IsSound(target) || (old != nullptr && !IsSound(*old))))
       return {.done = true, .damaged = true};
     const ScanOrders::Ids ids = target.scan_orders().FindOrMake(content, [&] {
       std::vector<uint64_t> sorted = DifferingIds(target, old);
+      if (filter.keeps) std::erase_if(sorted, [&](uint64_t id) { return !filter.keeps(next.table, id); });
       std::ranges::sort(sorted);
       return sorted;
     });

@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -44,6 +45,12 @@ struct ScanCursor {
   uint64_t content = 0;  // Stands for the table's rows and its base's.
   uint64_t position = 0;
   SHEAF_FIELDS(table, content, position)
+};
+
+// Which IDs a scan yields, by the table's position. Two filters that differ must have different names.
+struct ScanFilter {
+  uint64_t name = 0;
+  std::function<bool(uint32_t table, uint64_t id)> keeps;  // empty for all
 };
 
 struct ScanChunk {
@@ -97,7 +104,8 @@ class Copy {
   // A scan yields each record once, in the order of the IDs, and a table's first chunk sorts them. A cursor
   // also works on another object with the same content, after a restart or on another node. Any cursor is
   // safe to pass.
-  ScanChunk Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base = nullptr) const;
+  ScanChunk Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base = nullptr,
+                 const ScanFilter& filter = {}) const;
 
   bool HasTable(std::string_view name, uint32_t row_bytes) const;
 

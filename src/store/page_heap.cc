@@ -8,6 +8,7 @@
 #include <new>
 
 #include "base/bytes.h"
+#include "base/memory_ledger.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -42,6 +43,7 @@ Result<PageHeap::Block> PageHeap::Allocate(size_t bytes) {
     AddRangeLocked(data + bytes, RemoveRangeLocked(free_.find(data)) - bytes);
   }
   used_bytes_ += bytes;
+  CountResidentMemory(static_cast<ptrdiff_t>(bytes));
   return Block(data, {shared_from_this(), bytes, ordinary});
 }
 
@@ -80,6 +82,7 @@ size_t PageHeap::RemoveRangeLocked(FreeRanges::iterator range) {
 void PageHeap::Free(std::byte* data, size_t bytes, bool ordinary) {
   const std::scoped_lock lock(mutex_);
   used_bytes_ -= bytes;
+  CountResidentMemory(-static_cast<ptrdiff_t>(bytes));
   if (ordinary) return operator delete(data, kAlignment);
 
   std::byte* start = data;
@@ -123,13 +126,21 @@ void PageHeap::Trim() {
   }
 }
 
+uint64_t PageHeap::LimitNow(uint64_t limit_bytes) {
+  const uint64_t all = ServerLimits().memory_bytes;
+  return std::min(limit_bytes == kDefaultLimit ? all - ((all + 4) / 5) : limit_bytes, UsableMemory());
+}
+
 Status PageHeap::AdmitLocked(uint64_t bytes) const {
   if (limit_bytes_ == 0 || bytes == 0) return {};
-  const uint64_t room = limit_bytes_ - std::min(limit_bytes_, used_bytes_ + reserved_bytes_);
-  if (bytes <= room) return {};
-  return Error(Code::kNoSpace, "short of memory by ", bytes - room, " bytes: ", bytes,
-               " more are needed, with ", used_bytes_, " in use, ", reserved_bytes_,
-               " reserved and a memory_limit_bytes of ", limit_bytes_);
+  const uint64_t limit = LimitNow(limit_bytes_);
+  if (const uint64_t room = limit - std::min(limit, used_bytes_ + reserved_bytes_); bytes > room) {
+    return Error(Code::kNoSpace, "short of memory by ", bytes - room, " bytes: ", bytes,
+                 " more are needed, with ", used_bytes_, " in use, ", reserved_bytes_,
+                 " reserved and a memory_limit_bytes of ", limit);
+  }
+  const Status fits = CheckMemoryRoom(bytes);
+  return fits.ok() ? fits : Status(Code::kNoSpace, fits.message());
 }
 
 Status PageHeap::Admit(uint64_t bytes) const {
@@ -144,7 +155,7 @@ void PageHeap::set_limit_bytes(uint64_t bytes) {
 
 void PageHeap::set_reserved_bytes(uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
-  reserved_bytes_ = bytes;
+  CountMemory(static_cast<ptrdiff_t>(bytes - std::exchange(reserved_bytes_, bytes)));
 }
 
 uint64_t PageHeap::used_bytes() const {

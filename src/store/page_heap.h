@@ -22,9 +22,17 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
  public:
   class Block;
 
+  // Stands for four fifths of the server's memory.
+  static constexpr uint64_t kDefaultLimit = INT64_MAX;
+  // What a limit comes to with the memory that the server has now.
+  static uint64_t LimitNow(uint64_t limit_bytes);
+
   // A limit of 0 means none. `index_seed` is for all the indexes that are built here.
   explicit PageHeap(uint64_t limit_bytes, uint64_t index_seed = 0)
       : index_seed_(index_seed), limit_bytes_(limit_bytes) {}
+  PageHeap(const PageHeap&) = delete;
+  PageHeap& operator=(const PageHeap&) = delete;
+  ~PageHeap() { set_reserved_bytes(0); }
 
   // Uninitialised, and starting on a cache line. The caller faults it in by filling it. Fails as Admit does.
   Result<Block> Allocate(size_t bytes);
@@ -32,7 +40,8 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   // If gaps are a noticeable share of the memory, gives some back, which breaks up their huge pages.
   void Trim();
 
-  // Fails with kNoSpace, and the shortfall, if `bytes` more would not fit beside what is used and reserved.
+  // Fails with kNoSpace, and the shortfall, if `bytes` more would not fit beside what is used and reserved,
+  // or beside all else that the server holds.
   Status Admit(uint64_t bytes) const;
 
   void set_limit_bytes(uint64_t bytes);

@@ -6,6 +6,7 @@
 
 #include "base/huge_memory.h"
 #include "base/random.h"
+#include "base/test_memory_limit.h"
 
 namespace sheaf {
 namespace {
@@ -65,6 +66,20 @@ TEST(PageHeap, BlocksKeepTheirBytesWhileOthersComeAndGo) {
   blocks.clear();
   EXPECT_EQ(heap->gap_bytes(), 0);
   EXPECT_EQ(heap->used_bytes(), 0);
+}
+
+TEST(PageHeap, ItsLimitFollowsTheContainersAndHeedsAllElseThatIsHeld) {
+  const auto by_default = std::make_shared<PageHeap>(PageHeap::kDefaultLimit);
+  const auto configured = std::make_shared<PageHeap>(900 << 20);
+  const TestMemoryLimit limit(1000);
+  EXPECT_TRUE(by_default->Admit(800 << 20).ok());
+  EXPECT_TRUE(configured->Admit(900 << 20).ok());
+  TestMemoryLimit::Set(200);
+  EXPECT_TRUE(by_default->Admit(160 << 20).ok());
+  EXPECT_EQ(by_default->Admit(161 << 20).code(), Code::kNoSpace);
+  EXPECT_EQ(configured->Admit(190 << 20).code(), Code::kNoSpace);
+  TestMemoryLimit::Set(200, 100);
+  EXPECT_EQ(by_default->Admit(100 << 20).code(), Code::kNoSpace);
 }
 
 }  // namespace

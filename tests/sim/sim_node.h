@@ -56,6 +56,8 @@ class SimNode final : private NodeHost {
   Catalog CatalogOnDisk();
   // Of the catalog in the last witness record that it started with or wrote.
   const CatalogStamp& witnessed() const { return witnessed_; }
+  // The most nodes that it has had connections to at once, to send them rows.
+  size_t most_uploads() const { return most_uploads_; }
   // Whether the running node answers for the copy.
   bool Serves(const CopyKey& key) const;
 
@@ -75,6 +77,7 @@ class SimNode final : private NodeHost {
   void Run(Lane lane, Task work, Task done) override;
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
             ReplyTask done) override;
+  void CloseUploads() override { uploads_to_.clear(); }
   void ReleaseSpareMemory() override {}
   void Declare(const Uid&, Health health) override { health_ = health; }
   void Note(const std::string& text) override;
@@ -91,6 +94,8 @@ class SimNode final : private NodeHost {
   LifeHandle life_;
   std::unique_ptr<NodeAgent> agent_;
   std::array<Time, 3> lane_free_at_{};
+  std::set<std::string> uploads_to_;
+  size_t most_uploads_ = 0;
   CatalogStamp shown_;
   CatalogStamp witnessed_;
   Health health_ = Health::kCutOff;

@@ -11,12 +11,16 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kPollInterval = 200ms;
+constexpr uint32_t kDefaultReserveS = 600;
 
 struct NodeFlags : ClusterFlags {
   std::string name;
   std::vector<std::string> names;
   bool no_wait = false;
   uint32_t wait_s = 0;
+  std::optional<std::string> zone;
+  std::optional<std::string> reserve;
+  std::optional<uint32_t> reserve_s;
   std::optional<uint32_t> keep;
 };
 
@@ -42,13 +46,42 @@ Status RunChange(const NodeFlags& flags, NodeAction action, std::string_view sta
   return {};
 }
 
+Result<std::vector<std::string>> NodesInZone(ControlClient& control, const std::string& zone) {
+  SHEAF_ASSIGN(const ClusterStatus status, control.GetStatus());
+  std::vector<std::string> names;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.node.info.zone == zone) names.push_back(node.node.info.name);
+  }
+  if (names.empty()) return Error(Code::kNotFound, "no shard node is in the zone \"", zone, '"');
+  return names;
+}
+
+Result<StopVerdict> AskToStop(ControlClient& control, const NodeFlags& flags) {
+  std::vector<std::string> names = flags.names;
+  if (flags.zone) {
+    SHEAF_ASSIGN(names, NodesInZone(control, *flags.zone));
+  }
+  SHEAF_ASSIGN(StopVerdict verdict, control.CanStop(names));
+  if (!verdict.safe || !flags.reserve) return verdict;
+  const std::chrono::seconds lasts(flags.reserve_s.value_or(kDefaultReserveS));
+  const Status reserved = control.Reserve({*flags.reserve, names, lasts});
+  if (reserved.code() == Code::kConflict) return StopVerdict{.reasons = {reserved.message()}};
+  SHEAF_TRY(reserved);
+  return verdict;
+}
+
 Status RunSafeToStop(const NodeFlags& flags) {
+  if (flags.names.empty() != flags.zone.has_value())
+    return Error(Code::kInvalidArgument, "name either some shard nodes or a --zone");
+  if (flags.reserve_s && !flags.reserve) return Error(Code::kInvalidArgument, "--reserve-s needs --reserve");
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  // Two loops that kept their last nodes while they waited could wait for each other.
+  if (flags.reserve) SHEAF_TRY(control->Reserve({*flags.reserve}));
   const Time give_up = Now() + std::chrono::seconds(flags.wait_s);
-  SHEAF_ASSIGN(StopVerdict verdict, control->CanStop(flags.names));
+  SHEAF_ASSIGN(StopVerdict verdict, AskToStop(*control, flags));
   while (!verdict.safe && Now() < give_up) {
     std::this_thread::sleep_for(kPollInterval);
-    SHEAF_ASSIGN(verdict, control->CanStop(flags.names));
+    SHEAF_ASSIGN(verdict, AskToStop(*control, flags));
   }
   if (flags.json) {
     PrintJson(Json::Object({{"safe", verdict.safe}, {"reasons", verdict.reasons}}));
@@ -59,6 +92,17 @@ Status RunSafeToStop(const NodeFlags& flags) {
   std::string reasons;
   for (const std::string& reason : verdict.reasons) reasons += Cat("\n  ", reason);
   return Error(Code::kConflict, "not safe to stop:", reasons);
+}
+
+Status RunRelease(const NodeFlags& flags) {
+  SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  SHEAF_TRY(control->Reserve({flags.name}));
+  if (flags.json) {
+    PrintJson(Json::Object({{"released", flags.name}}));
+  } else {
+    std::cout << flags.name << " has no node reserved\n";
+  }
+  return {};
 }
 
 Status RunKeepVersions(const NodeFlags& flags) {
@@ -92,8 +136,16 @@ void AddNodeCommands(Command& parent) {
   });
   AddClusterCommand(parent, "safe-to-stop", "Succeed if these shard nodes can stop together", flags)
       .Option("--wait-s", &flags.wait_s, "Keep asking for this many seconds")
-      .Required("NODE", &flags.names, "Shard nodes' names")
+      .Option("--zone", &flags.zone, "Ask about all the shard nodes of this zone")
+      .Option("--reserve", &flags.reserve,
+              "Release what this name has reserved, and reserve these nodes under it")
+      .Option("--reserve-s", &flags.reserve_s,
+              Cat("Seconds until that reservation ends by itself (default ", kDefaultReserveS, ")"))
+      .Option("NODE", &flags.names, "Shard nodes' names")
       .OnRun([&flags] { return RunSafeToStop(flags); });
+  AddClusterCommand(parent, "release", "End a reservation of safe-to-stop", flags)
+      .Required("NAME", &flags.name, "As given to --reserve")
+      .OnRun([&flags] { return RunRelease(flags); });
   AddClusterCommand(parent, "keep-versions", "Show or set how many different contents stay readable", flags)
       .Option("--set", &flags.keep, "The new count; lowering it retires older versions")
       .OnRun([&flags] { return RunKeepVersions(flags); });

@@ -9,11 +9,23 @@
 namespace sheaf {
 namespace {
 
+struct RoleFlags {
+  std::string config;
+  std::map<std::string, std::optional<std::string>> identity;  // by the file's key
+};
+
 void AddRole(Command& parent, const char* name, const char* description, Status (*run)(const ConfigFile&)) {
-  auto& path = parent.MakeFlags<std::string>();
-  parent.Add(name, description).Required("--config", &path, "Its configuration file").OnRun([&path, run] {
-    const Result<ConfigFile> file = ConfigFile::Load(path);
-    return file.ok() ? run(*file) : file.status();
+  auto& flags = parent.MakeFlags<RoleFlags>();
+  Command& command =
+      parent.Add(name, description).Required("--config", &flags.config, "Its configuration file");
+  for (const char* key : {"name", "advertise", "machine", "zone"})
+    command.Option(Cat("--", key), &flags.identity[key], Cat("Overrides the file's `", key, "`"));
+  command.OnRun([&flags, run]() -> Status {
+    SHEAF_ASSIGN(ConfigFile file, ConfigFile::Load(flags.config));
+    for (const auto& [key, value] : flags.identity) {
+      if (value) file.SetByFlag(key, *value);
+    }
+    return run(file);
   });
 }
 

@@ -1,0 +1,71 @@
+{{/* A shard node's pod, less its labels. Takes the root, a zone's letter and its name. */}}
+{{- define "sheaf.shard.pod" -}}
+{{- $root := first . }}{{ $values := $root.Values }}{{ $role := list $root "shard" }}
+{{- $all := dict "matchLabels" (include "sheaf.labels" $role | fromYaml) }}
+{{- $elsewhere := dict "key" "sheaf/zone" "operator" "NotIn" "values" (list (index . 1)) }}
+{{- $others := merge (dict "matchExpressions" (list $elsewhere)) $all }}
+{{- include "sheaf.pod" (append $role (last .)) }}
+{{- if not $values.oneMachine }}
+affinity:
+  podAntiAffinity:
+    requiredDuringSchedulingIgnoredDuringExecution:
+      - topologyKey: kubernetes.io/hostname
+        labelSelector: {{ ternary $others $all $values.shard.shareMachines | toJson }}
+    {{- if not $values.zones }}
+    preferredDuringSchedulingIgnoredDuringExecution:
+      - weight: 100
+        podAffinityTerm: {topologyKey: {{ $values.zoneLabel }}, labelSelector: {{ toJson $others }}}
+    {{- end }}
+{{- end }}
+containers:
+  - {{- include "sheaf.server" (append $role (last .)) | nindent 4 }}
+volumes: {{- include "sheaf.volumes" (list $root "node") | nindent 2 }}
+{{- end }}
+
+{{/* A label by which the rollout tells outdated pods. Takes the same. */}}
+{{- define "sheaf.shard.revision" -}}
+r{{ print (include "sheaf.shard.pod" .) (include "sheaf.annotations" (list (first .) "shard")) | sha256sum | trunc 16 }}
+{{- end }}
+
+{{/*
+One budget for all zones, since any two nodes of different zones may hold the same shard. Takes the root and how many
+may be evicted. The rollout applies it too, so it carries Helm's marks of ownership.
+*/}}
+{{- define "sheaf.shard.budget" -}}
+{{- $root := first . }}{{ $role := list $root "shard" }}{{ $drained := $root.Values.shard.drainZone -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+{{ include "sheaf.metadata" $role }}
+    app.kubernetes.io/managed-by: Helm
+  annotations:
+    meta.helm.sh/release-name: {{ quote $root.Release.Name }}
+    meta.helm.sh/release-namespace: {{ quote $root.Release.Namespace }}
+spec:
+  maxUnavailable: {{ empty $drained | ternary (last .) 0 }}
+  selector:
+    matchLabels: {{- include "sheaf.labels" $role | nindent 6 }}
+    {{- range $letter, $zone := include "sheaf.zones" $root | fromJson }}
+    {{- if eq $zone $drained }}
+    matchExpressions: [{key: sheaf/zone, operator: NotIn, values: [{{ $letter }}]}]
+    {{- end }}
+    {{- end }}
+{{- end }}
+
+{{/* Refuses values that would take replicas away. */}}
+{{- define "sheaf.shard.check" -}}
+{{- $zones := include "sheaf.zones" . | fromJson }}
+{{- if not (has .Values.shard.drainZone (append (values $zones) "")) }}{{ fail "shard.drainZone is none of the zones" }}{{ end }}
+{{- if and .Values.shard.shareMachines (not .Values.zones) }}
+{{- fail "shard.shareMachines needs zones, or one zone's nodes could take every machine" }}
+{{- end }}
+{{- range $letter, $zone := $zones }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $.Release.Name "-shard-" $letter) }}
+{{- if and (gt (int .spec.replicas) (include "sheaf.nodesPerZone" $ | int)) (not $.Values.shard.allowShrink) }}
+{{- fail "this removes shard nodes from every zone at once: run sheaf drain for each, then set shard.allowShrink" }}
+{{- end }}
+{{- if not (has (print "--zone=" $zone) (first .spec.template.spec.containers).args) }}
+{{- fail "zones cannot change, because the volumes stay where they are" }}
+{{- end }}
+{{- end }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,189 @@
+#include "control/plan_choice.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+#include "control/predecessor.h"
+#include "planner/sizing.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kFewestSampledRequests = 20;
+// A sample this large is taken for the real traffic. A smaller one may have been a test.
+constexpr uint64_t kEstablishedRequests = 1000;
+constexpr double kLeastResemblance = 0.5;
+
+// Whether a request of either traffic has most of its IDs for these tables in common with one of the other.
+// If `last` read none of them, it says nothing against `seen`.
+bool Resembles(const Traffic& seen, const Traffic& last, const std::vector<TableChange>& tables) {
+  double last_ids = 0;
+  double in_both = 0;
+  double in_either = 0;
+  for (const TableChange& table : tables) {
+    if (table.change == ChangeKind::kDrop) continue;
+    const double before = IdsPerRequest(last, table.name);
+    const double now = IdsPerRequest(seen, table.name);
+    last_ids += before;
+    in_both += std::min(before, now);
+    in_either += std::max(before, now);
+  }
+  return last_ids == 0 || in_both >= kLeastResemblance * in_either;
+}
+
+// The tables that the draft writes, in its order. One of unknown size is taken to be as it is in `earlier`.
+std::vector<TableEntry> TablesToPlace(const DraftRecord& draft, const VersionRecord* earlier) {
+  std::vector<TableEntry> entries;
+  for (const DraftTable& table : draft.tables) {
+    if (table.change != ChangeKind::kReplace) continue;
+    entries.push_back(table.entry);
+    const TableEntry* old = FindTableIn(earlier, table.entry.name);
+    if (old != nullptr && table.entry.rows == 0) entries.back().rows = old->rows;
+  }
+  return entries;
+}
+
+// `placed` begins with TablesToPlace.
+void MarkLaned(const std::vector<TableEntry>& placed, DraftRecord& draft) {
+  auto next = placed.begin();
+  for (DraftTable& table : draft.tables) {
+    if (table.change == ChangeKind::kReplace) table.entry.laned = next++->laned;
+  }
+}
+
+// The version whose plan and traffic a new model takes. Null unless that has half of the draft's tables.
+const VersionRecord* FindPattern(const Catalog& catalog, const DraftRecord& draft) {
+  if (catalog.Current(draft.model) != nullptr) return nullptr;
+  const VersionRecord* pattern = VersionToInherit(catalog, draft.terms.predecessor);
+  const auto shared = std::ranges::count_if(draft.tables, [&](const DraftTable& table) {
+    return FindTableIn(pattern, table.entry.name) != nullptr;
+  });
+  return 2 * shared >= std::ssize(draft.tables) ? pattern : nullptr;
+}
+
+// Puts the tables where the pattern has them. If it has them all, its others are added, since they may be
+// published next.
+void Follow(const VersionRecord& pattern, std::vector<TableEntry>& entries) {
+  std::vector<TableEntry> others;
+  std::ranges::set_difference(pattern.manifest.tables, entries, std::back_inserter(others), {},
+                              &TableEntry::name, &TableEntry::name);
+  for (TableEntry& entry : entries) {
+    const TableEntry* old = FindTableIn(&pattern, entry.name);
+    entry.laned = old != nullptr ? old->laned : LanesNewTables(pattern.manifest.plan);
+  }
+  if (entries.size() + others.size() == pattern.manifest.tables.size())
+    entries.insert(entries.end(), others.begin(), others.end());
+}
+
+// Whether every replica could keep the versions of this plan, and rebuild it, beside what it has.
+bool NodesAfford(const Term& term, const PlannedPlacement& planned) {
+  const uint32_t kept = std::max(term.catalog.keep_versions, term.options.keep_contents);
+  const uint64_t needed = SizeNode(planned.plan, planned.tables, kept).memory_bytes;
+  return std::ranges::all_of(term.catalog.replicas | std::views::join, [&](const std::string& name) {
+    const Heartbeat* report = term.fleet.LiveReport(name);
+    return report == nullptr || report->usage.memory_limit_bytes == 0 ||
+           report->usage.memory_bytes + needed <= report->usage.memory_limit_bytes;
+  });
+}
+
+}  // namespace
+
+Traffic PlanningTraffic(const Term& term, const BeginDraft& request, const DraftRecord& draft) {
+  if (request.traffic.requests > 0) return request.traffic;
+  const VersionRecord* pattern = FindPattern(term.catalog, draft);
+  if (pattern != nullptr && pattern->manifest.held) return pattern->traffic.value_or(Traffic());
+  const std::string& model = pattern != nullptr ? pattern->manifest.model : request.model;
+  Traffic seen = term.fleet.RouterTraffic(model);
+  const Traffic& last = term.catalog.Model(model).traffic;
+  if (seen.requests < kFewestSampledRequests) return last;
+  if (request.kind == DraftKind::kRebalance) return seen;
+  if (seen.requests < std::min(last.requests, kEstablishedRequests)) return last;
+  return last.requests < kEstablishedRequests || Resembles(seen, last, request.tables) ? seen : last;
+}
+
+Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, DraftRecord& draft) {
+  const Catalog& catalog = term.catalog;
+  const VersionRecord* pattern = FindPattern(catalog, draft);
+  const VersionRecord* earlier = pattern != nullptr ? pattern : catalog.Current(draft.model);
+  const auto current = earlier != nullptr ? std::optional(earlier->manifest.plan) : std::nullopt;
+  std::vector<TableEntry> entries = TablesToPlace(draft, earlier);
+  draft.lanes = request.lanes;
+  if (pattern != nullptr) {
+    Follow(*pattern, entries);
+    if (!draft.lanes)
+      draft.lanes = pattern->lanes.value_or(catalog.Model(pattern->manifest.model).fixed_lanes);
+  }
+  PlannerOptions options = term.options.planner;
+  options.shards = shards;
+  options.lanes =
+      request.lanes.value_or(std::min(draft.lanes.value_or(catalog.Model(draft.model).fixed_lanes), shards));
+
+  // Rankers' connections follow the plan, so a rebuild keeps it unless the tables have outgrown it, whatever
+  // the traffic. A new model has no rankers yet, so real traffic may give it a better one.
+  SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(entries, {}, options, current));
+  const bool stays = planned.plan == current && planned.tables == entries;
+  const Traffic traffic = PlanningTraffic(term, request, draft);
+  const bool is_rebuild = request.kind == DraftKind::kPublish && !request.lanes &&
+                          (pattern == nullptr || traffic.requests < kEstablishedRequests);
+  const bool is_guess = !stays && traffic.requests == 0 && options.lanes == 0;
+  if (is_guess && planned.plan.lanes > 1 && !NodesAfford(term, planned)) {
+    options.lanes = 1;
+    SHEAF_ASSIGN(planned, PlanPlacement(entries, {}, options));
+  } else if (traffic.requests > 0 && !(is_rebuild && stays)) {
+    SHEAF_ASSIGN(planned, PlanPlacement(entries, traffic, options, current));
+  }
+  draft.plan = planned.plan;
+  MarkLaned(planned.tables, draft);
+  return {};
+}
+
+void PlaceLikePredecessor(const Term& term, DraftRecord& draft) {
+  const VersionRecord* pattern = VersionToInherit(term.catalog, draft.terms.predecessor);
+  if (pattern == nullptr || pattern->manifest.plan != draft.plan) return;
+  const VersionRecord* current = term.catalog.Current(draft.model);
+  std::vector<TableEntry> placed = TablesToPlace(draft, pattern);
+  std::map<std::string, TableEntry> expected;  // once the model has all its tables
+  for (TableEntry& entry : placed) {
+    const TableEntry* old = FindTableIn(pattern, entry.name);
+    if (old != nullptr && FindTableIn(current, entry.name) == nullptr) entry.laned = old->laned;
+    expected.emplace(entry.name, entry);
+  }
+  for (const VersionRecord* version : {current, pattern}) {
+    if (version == nullptr) continue;
+    for (const TableEntry& entry : version->manifest.tables) expected.emplace(entry.name, entry);
+  }
+  const auto all = expected | std::views::values;
+  if (EstimatePlacement(draft.plan, {all.begin(), all.end()}, {}).largest_shard_ratio <=
+      term.options.planner.memory_factor)
+    MarkLaned(placed, draft);
+}
+
+std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog, const std::string& model) {
+  const VersionRecord* current = catalog.Current(model);
+  if (current == nullptr) return std::nullopt;
+  const Manifest& manifest = current->manifest;
+  const Plan plan = manifest.plan;
+  const Traffic traffic = term.fleet.RouterTraffic(model);
+  const PlanEstimate now = EstimatePlacement(plan, manifest.tables, traffic);
+  PlannerOptions options = term.options.planner;
+  if (plan.split() && std::ranges::none_of(manifest.tables, &TableEntry::laned))
+    return Cat(plan.shards - plan.wide_shards, " shards hold no table: run sheaf rebalance");
+  if (now.largest_shard_ratio > options.memory_factor)
+    return Cat("some shards store over ", options.memory_factor,
+               " times their even share: run sheaf rebalance");
+  if (traffic.requests < kEstablishedRequests) return std::nullopt;
+
+  options.shards = plan.shards;
+  options.lanes = std::min(catalog.Model(model).fixed_lanes, plan.shards);
+  const Result<PlannedPlacement> planned = PlanPlacement(manifest.tables, traffic, options, plan);
+  if (!planned.ok() || (planned->plan == plan && planned->tables == manifest.tables)) return std::nullopt;
+  if (now.busiest_shard_ratio > options.busiest_shard_ratio)
+    return Cat("some shards serve over ", options.busiest_shard_ratio,
+               " times the mean: run sheaf rebalance");
+  if (planned->estimate.cost >= now.cost) return std::nullopt;
+  return Cat("a new plan would cut the cost of a request from ", std::lround(now.cost), " calls to ",
+             std::lround(planned->estimate.cost), ": run sheaf rebalance");
+}
+
+}  // namespace sheaf
