@@ -329,7 +329,8 @@ TEST(Rebalance, StatusAsksForOneThatPaysAndARebuildLeavesThePlanAlone) {
     EXPECT_TRUE(cluster.Publish(request).ok());
     return cluster.Saved().Current()->manifest.plan;
   };
-  ASSERT_EQ(plan_after(full, "first"), Plan{12});
+  // With no sizes, it gets no lanes on a guess.
+  ASSERT_EQ(plan_after(TestCluster::Replace("", {"a", "b", "c", "d"}), "first"), Plan{12});
   cluster.router_traffic = {2000, {{"a", 40'000'000}, {"b", 2000}}};
   EXPECT_EQ(plan_after(full, "second"), Plan{12});
   EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("run sheaf rebalance")));
