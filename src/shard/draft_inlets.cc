@@ -18,14 +18,29 @@ Status CheckBatch(const DraftRecord& draft, const RecordBatch& batch) {
 
 }  // namespace
 
+Status DraftInlet::CheckRoom(const DraftKey& key, uint64_t taken_bytes) {
+  if (room.others_bytes == 0 || taken_bytes <= room.own_bytes) return {};
+  const StoreUsage usage = store.usage();
+  if (usage.memory_bytes + usage.reserved_bytes + room.others_bytes <= room.limit_bytes) return {};
+  // Only a reservation makes the store give up what it can spare.
+  const DraftKey trial{Uid(), key.shard};
+  refusal = store.BeginDraft(trial, room.others_bytes)
+                .Within("the other models need room for their next publishes");
+  store.CloseDraft(refusal.ok() ? trial : key);
+  return refusal;
+}
+
 Status DraftInlet::Write(const WriteRows& message) {
+  SHEAF_TRY(refusal);
   uint64_t rows = 0;
   for (const RecordBatch& batch : message.batches) {
     SHEAF_TRY(CheckBatch(draft, batch));
     rows += batch.upserts() + batch.deletes();
+    written_bytes += MemoryForRows(batch.upserts(), batch.row_bytes);
   }
   SHEAF_TRY(store.Append({message.draft, message.shard}, message.upload.ToString(), message.sequence,
                          message.batches, message.part));
+  SHEAF_TRY(CheckRoom({message.draft, message.shard}, written_bytes));
   received_rows += rows;
   if (message.sequence == 0) {
     const std::lock_guard lock(mutex);

@@ -10,6 +10,7 @@
 
 #include "protocol/catalog.h"
 #include "protocol/write_messages.h"
+#include "shard/model_room.h"
 #include "shard/peer_messages.h"
 #include "store/store.h"
 
@@ -17,13 +18,20 @@ namespace sheaf {
 
 // What may be written to one shard of one draft.
 struct DraftInlet {
-  DraftInlet(ShardStore& target, DraftRecord record) : store(target), draft(std::move(record)) {}
+  DraftInlet(ShardStore& target, DraftRecord record, RoomTerms terms)
+      : store(target), draft(std::move(record)), room(terms) {}
+
+  // Counts memory that the draft has taken, and closes the draft if that breaks its terms. For Lane::kStore.
+  Status CheckRoom(const DraftKey& key, uint64_t taken_bytes);
 
   // Checks the rows against the draft and appends them. For Lane::kStore.
   Status Write(const WriteRows& message);
 
   ShardStore& store;
   const DraftRecord draft;
+  const RoomTerms room;
+  uint64_t written_bytes = 0;  // for Lane::kStore
+  Status refusal;              // likewise
   std::atomic<uint64_t> received_rows = 0;
   std::mutex mutex;
   Uploads begun;  // those whose first message has come; guarded by `mutex`

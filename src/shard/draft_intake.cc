@@ -89,14 +89,18 @@ void DraftIntake::Reconcile() {
 
 void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const DraftKey key{draft.id, shard};
-  const auto inlet = std::make_shared<DraftInlet>(store_, draft);
+  const StoreUsage usage = store_.usage();
+  const RoomTerms terms = room_.TermsFor(catalogs_.known(), draft, shard, context_.options.RowLimitBytes(),
+                                         usage.memory_bytes + usage.reserved_bytes);
+  const auto inlet = std::make_shared<DraftInlet>(store_, draft, terms);
   drafts_[key] = {.inlet = inlet};
   const CopyKey base = LikelyBase(catalogs_.known(), store_, draft.model, shard);
   context_.host.Compute(
       Lane::kStore,
       [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base)] {
         inlets.Open(key, inlet);
-        return inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables);
+        const Status begun = inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables);
+        return begun.ok() ? inlet->CheckRoom(key, expectation.memory_bytes) : begun;
       },
       // A retired copy is deleted only after the catalog that retires it has been stored.
       [this, key, may_free_more = catalogs_.writing()](const Status& status) {

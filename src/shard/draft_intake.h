@@ -74,6 +74,7 @@ class DraftIntake {
   std::function<void()> on_change_;
 
   std::map<DraftKey, OpenDraft> drafts_;
+  ModelRoom room_;
   size_t queued_bytes_ = 0;
 };
 
