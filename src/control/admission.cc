@@ -264,10 +264,15 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
   Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
   for (auto& names : holders) std::erase(names, "");
   ParkingRoom room(term, draft);
+  StandIns stand_ins(catalog, holders);
   for (uint32_t shard = 0; shard < shards; ++shard) {
     std::vector<std::string>& names = holders[shard];
     const NodeFilter usable = [&](const std::string& name) {
       return expected(name) && room.Has(name, shard);
+    };
+    const auto park_on = [&](const std::string& name) {
+      names.push_back(name);
+      room.Park(name, shard);
     };
     if (current != nullptr && shard < current->holders.size()) {
       const auto holds = [&](const std::string& name) {
@@ -275,16 +280,16 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
       };
       for (const std::string& name : current->holders[shard]) {
         if (CountNodes(names, holds) >= catalog.replica_count) break;
-        if (holds(name) && !Lists(names, name) && room.Has(name, shard)) names.push_back(name);
+        if (holds(name) && !Lists(names, name) && room.Has(name, shard)) park_on(name);
       }
       // One that is still fetching the current version is further on than a new one.
       for (const std::string& name : current->holders[shard]) {
         if (CountNodes(names, expected) >= catalog.replica_count) break;
-        if (!Lists(names, name) && !catalog.members.at(name).draining && usable(name)) names.push_back(name);
+        if (!Lists(names, name) && !catalog.members.at(name).draining && usable(name)) park_on(name);
       }
     }
     if (CountNodes(names, expected) >= catalog.replica_count) continue;
-    if (auto stand_in = ChooseStandIn(catalog, holders, shard, usable)) names.push_back(*std::move(stand_in));
+    if (const auto stand_in = stand_ins.Choose(shard, usable)) park_on(*stand_in);
   }
   return holders;
 }

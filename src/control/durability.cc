@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "control/fitness.h"
-#include "control/placement.h"
 
 namespace sheaf {
 namespace {
@@ -17,6 +16,8 @@ constexpr Duration kParkingLimit = 30s;
 constexpr Duration kHopelessLimit = 10s;
 constexpr Duration kSealLimit = 1h;
 constexpr Duration kLongestCheckGap = 2s;
+// A search that finds no stand-in has looked at every node, and a zone's outage needs one for each shard.
+constexpr Duration kSearchInterval = 2s;
 constexpr size_t kMostStandIns = 4;
 // So many that refused are not counted among those. Each stays a holder, and so takes room in the catalog.
 constexpr uint32_t kMostRefusals = 12;
@@ -124,7 +125,7 @@ Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& ta
 }
 
 bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard,
-                                      const Tally& tally, ParkingRoom& room) {
+                                      const Tally& tally, ParkingRoom& room, StandIns& stand_ins) {
   const Duration waited = quorum_at_ ? term.now() - *quorum_at_ : Duration();
   const Duration took = quorum_at_ ? *quorum_at_ - started_ : Duration();
   const uint32_t awaited_replicas = waited < std::max(kLagGrace, took) ? tally.own_pending : 0;
@@ -142,7 +143,8 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
   std::vector<std::string>& holders = candidate.holders[shard];
   const size_t most_holders = wanted + kMostStandIns + std::min(tally.others_refused, kMostRefusals);
   bool parking = tally.others_pending > 0;
-  if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < most_holders) {
+  if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < most_holders &&
+      !sought_in_vain_.contains(shard)) {
     const auto usable = [&](const std::string& name) {
       return term.fleet.IsUp(name) && !HasSickDisk(term, name) && room.Has(name, shard);
     };
@@ -150,16 +152,35 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate
       return usable(name) && (Lists(holders, name) || !room.LooksFull(name, shard));
     };
     std::optional<std::string> stand_in;
-    if (tally.others_refused > 0) stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, promising);
-    if (!stand_in) stand_in = ChooseStandIn(term.catalog, candidate.holders, shard, usable);
+    if (tally.others_refused > 0) stand_in = stand_ins.Choose(shard, promising);
+    if (!stand_in) stand_in = stand_ins.Choose(shard, usable);
     if (stand_in) {
       term.Log("parking a copy of shard ", shard, " on ", *stand_in);
+      room.Park(*stand_in, shard);
       holders.push_back(*std::move(stand_in));
       parking = true;
+    } else {
+      sought_in_vain_[shard] = term.now();
     }
   }
   if (parking) detail_ = Cat("parking a copy of shard ", shard);
   return !parking && awaited_replicas == 0;
+}
+
+bool DurabilityWatch::SecureThirdCopies(const Term& term, DraftRecord& draft,
+                                        const std::vector<Tally>& tallies) {
+  ParkingRoom room(term, draft);
+  StandIns stand_ins(term.catalog, draft.candidate->holders);
+  const auto secure_all = [&](Duration oldest_search) {
+    std::erase_if(sought_in_vain_,
+                  [&](const auto& search) { return term.now() - search.second > oldest_search; });
+    bool complete = true;
+    for (uint32_t shard = 0; shard < tallies.size(); ++shard)
+      complete = SecureThirdCopy(term, *draft.candidate, shard, tallies[shard], room, stand_ins) && complete;
+    return complete;
+  };
+  // A publish settles for two copies only on a fresh search.
+  return secure_all(kSearchInterval) && quorum_at_ && secure_all(0s);
 }
 
 void DurabilityWatch::Restart(Time now) {
@@ -188,11 +209,7 @@ Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft) {
   const bool has_quorum = sealed == std::ssize(tallies);
   if (has_quorum && !quorum_at_) quorum_at_ = term.now();
 
-  bool complete = true;
-  ParkingRoom room(term, draft);
-  for (uint32_t shard = 0; shard < tallies.size(); ++shard) {
-    complete = SecureThirdCopy(term, candidate, shard, tallies[shard], room) && complete;
-  }
+  const bool complete = SecureThirdCopies(term, draft, tallies);
   if (!has_quorum) {
     const Tally& behind = *std::ranges::min_element(tallies, {}, &Tally::own_held);
     detail_ = Cat(sealed, " of ", tallies.size(), " shards are durable",

@@ -1,11 +1,13 @@
 // The durability rule: when a candidate has enough copies to be published, and when it never will.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "control/placement.h"
 #include "control/room.h"
 #include "control/term.h"
 
@@ -40,14 +42,17 @@ class DurabilityWatch {
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
   // Returns whether the shard has nothing more to wait for.
   bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally,
-                       ParkingRoom& room);
+                       ParkingRoom& room, StandIns& stand_ins);
+  // The same for all shards.
+  bool SecureThirdCopies(const Term& term, DraftRecord& draft, const std::vector<Tally>& tallies);
 
   Time started_;
   Time checked_at_;
-  std::optional<Time> quorum_at_;       // when every shard first had two copies
-  std::optional<Time> hopeless_since_;  // for the time that is not yet in the draft's record
-  std::set<uint32_t> unparked_;         // the shards whose wait for a third copy has run out
-  std::set<uint32_t> unparked_before_;  // the same, for the previous candidate
+  std::optional<Time> quorum_at_;            // when every shard first had two copies
+  std::optional<Time> hopeless_since_;       // for the time that is not yet in the draft's record
+  std::set<uint32_t> unparked_;              // the shards whose wait for a third copy has run out
+  std::set<uint32_t> unparked_before_;       // the same, for the previous candidate
+  std::map<uint32_t, Time> sought_in_vain_;  // when no node was found to stand in, by shard
   std::string detail_;
 };
 

@@ -176,19 +176,24 @@ bool IsReleased(const Catalog& catalog, const std::string& name, uint32_t shard)
          });
 }
 
-bool HasDuties(const Catalog& catalog, const std::string& name) {
-  const auto among = [&](const Holders& holders) {
-    return std::ranges::any_of(holders, [&](const auto& names) { return Lists(names, name); });
+// Those with a seat, or a copy of any version or draft.
+std::set<std::string> NodesWithDuties(const Catalog& catalog) {
+  std::set<std::string> nodes;
+  const auto add = [&](const Holders& holders) {
+    for (const auto& names : holders) nodes.insert(names.begin(), names.end());
   };
-  return among(catalog.replicas) ||
-         std::ranges::any_of(catalog.versions,
-                             [&](const VersionRecord& version) { return among(version.holders); }) ||
-         std::ranges::any_of(catalog.drafts, [&](const DraftRecord& draft) {
-           return among(draft.holders) || (draft.candidate && among(draft.candidate->holders));
-         });
+  add(catalog.replicas);
+  for (const VersionRecord& version : catalog.versions) add(version.holders);
+  for (const DraftRecord& draft : catalog.drafts) {
+    add(draft.holders);
+    if (draft.candidate) add(draft.candidate->holders);
+  }
+  return nodes;
 }
 
-void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint32_t shard) {
+// Takes it from the `idle` nodes.
+void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint32_t shard,
+                std::set<std::string>& idle) {
   const auto is_present = [&](const std::string& name) {
     return term.fleet.SilentFor(name) <= term.options.replace_after;
   };
@@ -198,10 +203,12 @@ void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint
   }
   const auto is_free = [&](const std::string& name) {
     return Lists(holders[shard], name) ? term.fleet.IsUp(name)
-                                       : IsFitFor(term, catalog, name, shard) && !HasDuties(catalog, name);
+                                       : idle.contains(name) && IsFitFor(term, catalog, name, shard);
   };
-  const std::optional<std::string> spare = ChooseStandIn(catalog, holders, shard, is_free);
+  if (std::ranges::none_of(idle, is_free)) return;
+  const std::optional<std::string> spare = StandIns(catalog, holders).Choose(shard, is_free);
   if (!spare) return;
+  idle.erase(*spare);
   term.Log(*spare, " stands in for a silent replica of shard ", shard);
   for (VersionRecord& version : catalog.versions) {
     if (shard >= version.holders.size() || Lists(version.holders[shard], *spare)) continue;
@@ -247,7 +254,7 @@ Status Drain(Term& term, const std::string& name) {
 
 Status Forget(Term& term, const std::string& name) {
   if (term.fleet.IsExpected(name)) return Error(Code::kConflict, name, " is running: stop it first");
-  if (HasDuties(term.catalog, name)) {
+  if (NodesWithDuties(term.catalog).contains(name)) {
     return Error(Code::kConflict, name, " still holds a shard: drain it, and wait for its copies to move");
   }
   term.catalog.members.erase(name);
@@ -298,9 +305,14 @@ void AddRepairs(Term& term, Catalog& catalog) {
   RegisterNodes(term, catalog);
   RegisterStrayCopies(term, catalog);
   RegisterRouters(term, catalog);
+  const std::set<std::string> busy = NodesWithDuties(catalog);
+  std::set<std::string> idle;
+  for (const NodeDescription* spare : Spares(catalog, SoundNodes(term))) {
+    if (!busy.contains(spare->info.name)) idle.insert(spare->info.name);
+  }
   for (const VersionRecord& version : std::views::reverse(catalog.versions)) {
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard)
-      AddStandIn(term, catalog, version.holders, shard);
+      AddStandIn(term, catalog, version.holders, shard, idle);
   }
 }
 

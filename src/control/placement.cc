@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 #include <tuple>
+#include <unordered_map>
+#include <unordered_set>
 #include <utility>
 
 namespace sheaf {
@@ -62,10 +64,11 @@ uint32_t Fill(Catalog& catalog, const std::vector<Spare>& spares, uint32_t last_
 }  // namespace
 
 Nodes Spares(const Catalog& catalog, const NodeFilter& usable) {
-  const auto seats = SeatsByNode(catalog);
+  std::unordered_set<std::string_view> seated(catalog.members.size());
+  for (const auto& names : catalog.replicas) seated.insert(names.begin(), names.end());
   Nodes spares;
   for (const auto& [name, member] : catalog.members) {
-    if (!seats.contains(name) && !member.draining && usable(name)) spares.push_back(&member.node);
+    if (!seated.contains(name) && !member.draining && usable(name)) spares.push_back(&member.node);
   }
   return spares;
 }
@@ -111,30 +114,42 @@ bool KeepsSpread(const Catalog& catalog, const Move& move) {
          OverlapOf(Occupant(catalog, move.seat), neighbours);
 }
 
-std::optional<std::string> ChooseStandIn(const Catalog& catalog, const Holders& holders, uint32_t shard,
-                                         const NodeFilter& usable) {
-  Nodes present;
-  for (const std::string& name : holders[shard]) {
-    if (usable(name)) present.push_back(&catalog.members.at(name).node);
-  }
-  std::map<std::string_view, int> copies;
-  for (const auto& names : holders) {
+void StandIns::Survey() {
+  std::unordered_map<std::string_view, int> copies;
+  for (const auto& names : holders_) {
     for (const std::string& name : names) ++copies[name];
   }
-  const auto seats = SeatsByNode(catalog);
-  const auto cost = [&](const NodeDescription* node) {
-    const auto seat = seats.find(node->info.name);
-    const bool seated = seat != seats.end();
-    const bool same_number = seated && !usable(catalog.replicas[shard][seat->second.replica]);
-    return std::tuple(OverlapOf(*node, present), seated, copies[node->info.name], !same_number);
-  };
-
-  Nodes choices;
-  for (const auto& [name, member] : catalog.members) {
-    if (!member.draining && usable(name) && !Lists(holders[shard], name)) choices.push_back(&member.node);
+  const auto seats = SeatsByNode(catalog_);
+  for (const auto& [name, member] : catalog_.members) {
+    if (member.draining) continue;
+    choices_.push_back({.node = &member.node, .copies = copies[name]});
+    if (const auto seat = seats.find(name); seat != seats.end())
+      choices_.back().replica = seat->second.replica;
   }
-  if (choices.empty()) return std::nullopt;
-  return std::ranges::min(choices, {}, cost)->info.name;
+}
+
+std::optional<std::string> StandIns::Choose(uint32_t shard, const NodeFilter& usable) {
+  if (choices_.empty()) Survey();
+  Nodes present;
+  for (const std::string& name : holders_[shard]) {
+    if (usable(name)) present.push_back(&catalog_.members.at(name).node);
+  }
+  std::vector<bool> is_there;  // by replica
+  for (const std::string& name : catalog_.replicas[shard]) is_there.push_back(usable(name));
+
+  Choice* best = nullptr;
+  std::tuple<Overlap, bool, int, bool> least;
+  for (Choice& choice : choices_) {
+    const decltype(least) cost(OverlapOf(*choice.node, present), choice.replica.has_value(), choice.copies,
+                               !choice.replica || is_there[*choice.replica]);
+    const std::string& name = choice.node->info.name;
+    if ((best != nullptr && cost >= least) || Lists(holders_[shard], name) || !usable(name)) continue;
+    best = &choice;
+    least = cost;
+  }
+  if (best == nullptr) return std::nullopt;
+  ++best->copies;
+  return best->node->info.name;
 }
 
 }  // namespace sheaf

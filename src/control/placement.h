@@ -25,11 +25,31 @@ uint32_t FillVacanciesInTiers(Catalog& catalog, const std::vector<NodeFilter>& t
 // Whether a move into an occupied seat leaves its shard as spread as it is.
 bool KeepsSpread(const Catalog& catalog, const Move& move);
 
-// A node to park a copy of `shard` on, other than its `holders[shard]`. It should fail apart from the holders
-// that are usable, so in order of weight it has another machine, another zone, no seat, few other copies, and
-// the replica number of a replica that is away.
-std::optional<std::string> ChooseStandIn(const Catalog& catalog, const Holders& holders, uint32_t shard,
-                                         const NodeFilter& usable);
+// Chooses nodes to park copies on. It looks through the cluster when it is first asked, so one should serve
+// all shards of a version. Meanwhile the catalog's nodes must not change, nor `holders` but to take its
+// choices.
+class StandIns {
+ public:
+  StandIns(const Catalog& catalog, const Holders& holders) : catalog_(catalog), holders_(holders) {}
+
+  // A node other than the shard's holders. It should fail apart from those that are usable, so in order of
+  // weight it has another machine, another zone, no seat, few other copies, and the replica number of a
+  // replica that is away.
+  std::optional<std::string> Choose(uint32_t shard, const NodeFilter& usable);
+
+ private:
+  struct Choice {
+    const NodeDescription* node = nullptr;
+    std::optional<uint32_t> replica;
+    int copies = 0;
+  };
+
+  void Survey();
+
+  const Catalog& catalog_;
+  const Holders& holders_;
+  std::vector<Choice> choices_;
+};
 
 // The seat of each node that has one.
 std::map<std::string, Seat> SeatsByNode(const Catalog& catalog);

@@ -73,6 +73,14 @@ void ParkingRoom::Survey() {
       }
     }
   }
+  for (const DraftRecord& open : catalog.drafts) {
+    const Holders& holders = open.candidate ? open.candidate->holders : open.holders;
+    for (uint32_t shard = 0; shard < holders.size(); ++shard) {
+      for (const std::string& name : holders[shard]) {
+        if (!Lists(catalog.replicas[shard], name)) Park(name, shard);
+      }
+    }
+  }
 }
 
 bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
@@ -95,6 +103,7 @@ bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
   if (!sealed && *load.seat < draft_.plan.shards)
     with_draft += ShardMemory(draft_.plan, WrittenTables(draft_), *load.seat);
   bytes = std::clamp(with_draft, bytes, bytes + set_aside_[*load.seat]);
+  for (const uint32_t other : load.incoming) bytes += other == shard ? 0 : shares_[other];
   return bytes + shares_[*load.seat] + shares_[shard] <= report->usage.memory_limit_bytes;
 }
 

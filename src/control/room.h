@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,12 +17,14 @@ namespace sheaf {
 Status CheckRoom(const Term& term, const DraftRecord& draft);
 
 // Which nodes can park a copy for a draft, and still keep and rebuild their own shards. It adds the memory up
-// when it is first asked, so it is for one decision, during which the term and the draft must not change.
+// when it is first asked, so it is for one decision, during which the term and the draft change only by Park.
 class ParkingRoom {
  public:
   ParkingRoom(const Term& term, const DraftRecord& draft) : term_(term), draft_(draft) {}
 
   bool Has(const std::string& node, uint32_t shard);
+  // The node has become a holder of the draft's shard.
+  void Park(const std::string& node, uint32_t shard) { loads_[node].incoming.insert(shard); }
   // Whether the node last reported too little free memory for the shard of the draft's candidate, which must
   // exist.
   bool LooksFull(const std::string& node, uint32_t shard) const;
@@ -30,6 +33,7 @@ class ParkingRoom {
   struct Load {
     std::optional<uint32_t> seat;
     std::map<uint32_t, uint32_t> parked;  // how many versions, by shard
+    std::set<uint32_t> incoming;          // the shards that open drafts bring it
   };
 
   void Survey();

@@ -102,6 +102,31 @@ TEST_F(Parking, APinThatTakesNoMemoryCostsNoCopy) {
   EXPECT_EQ(Publish(ChangeKind::kPatch), 3);
 }
 
+TEST(ParkingForAZone, CountsEveryShardThatOneDraftBringsANode) {
+  constexpr uint32_t kShards = 4;
+  for (const bool dies_before_the_draft : {true, false}) {
+    TestCluster cluster(kShards);
+    BeginDraft request = TestCluster::Replace("first");
+    request.tables[0].upserts = cluster.rows_in_next_table = 10'000'000;
+    ASSERT_THAT(cluster.Publish(request), IsVersion(1));
+    const Manifest manifest = cluster.Saved().Current()->manifest;
+    const uint64_t share = ShardMemory(manifest.plan, manifest.tables, 0);
+    for (auto& [name, node] : cluster.nodes) node.memory_limit_bytes = share * (name == "s0r0" ? 9 : 7) / 2;
+    const auto lose_zone = [&] {
+      for (auto& [name, node] : cluster.nodes) node.running = !name.ends_with("r2");
+    };
+    if (dies_before_the_draft) lose_zone();
+    cluster.Run(5s);
+    request.key = "second";
+    const DraftRef draft = *cluster.Write(request);
+    lose_zone();
+    ASSERT_THAT(cluster.Commit(draft), IsVersion(2));
+    int copies = 0;
+    for (uint32_t shard = 0; shard < kShards; ++shard) copies += cluster.Holds("s0r0", 2, shard) ? 1 : 0;
+    EXPECT_EQ(copies, 2) << dies_before_the_draft;
+  }
+}
+
 using ParkingKnownGap = Parking;
 
 TEST_F(ParkingKnownGap, GoesOnAfterSixteenRefusalsByNodesThatReportRoom) {
