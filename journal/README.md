@@ -18,6 +18,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/engine/worker.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
 | [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
+| [connection-storms](connection-storms.md) | 2027-01-09 | Storms are measured. Dialling in turn softens one, and does not end it. | `bench/fleet.h` | Open |
 | [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | `src/calls` | Stands |
 | [partition-simulation](partition-simulation.md) | 2027-01-08 | Readers are simulated under partitions, against a leader that keeps only its contract. | `tests/read_sim` | Stands |
 | [one-seam](one-seam.md) | 2027-01-08 | A healthy lookup is a short path, and all else is a `Recovery`. | `src/engine/recovery.h` | Stands |
