@@ -87,6 +87,14 @@ class GuardedDisk::Reader final : public ReadableFile {
   Status Read(uint64_t offset, size_t size, void* out) override {
     return disk_.Watch([&] { return file_->Read(offset, size, out); });
   }
+  Result<const std::byte*> ReadOnce(uint64_t offset, size_t size, std::byte* room) override {
+    const std::byte* start = nullptr;
+    SHEAF_TRY(disk_.Watch([&]() -> Status {
+      SHEAF_ASSIGN(start, file_->ReadOnce(offset, size, room));
+      return {};
+    }));
+    return start;
+  }
   Result<uint64_t> Size() override { return file_->Size(); }
   void Preload(uint64_t offset, uint64_t size) override { file_->Preload(offset, size); }
   void DropCache() override { file_->DropCache(); }

@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "store/difference.h"
+#include "store/sort_ids.h"
 
 namespace sheaf {
 namespace {
@@ -12,16 +13,6 @@ std::vector<TableView> ViewsOf(std::span<const Snapshot::Handle> snapshots) {
   std::vector<TableView> views;
   for (const Snapshot::Handle& snapshot : snapshots) views.push_back(snapshot->view());
   return views;
-}
-
-bool IsSound(const Snapshot& snapshot) {
-  const TableView& view = snapshot.view();
-  if (!view.HasSoundDirectory()) return false;
-  for (size_t position = 0; position < snapshot.end();
-       position += snapshot.end() >> view.directory[position].depth()) {
-    if (!IndexPage(view.directory[position]).IsSoundIn(view)) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -91,41 +82,55 @@ Copy Copy::Select(std::span<const std::string> names) const {
   return {key_, std::move(tables), std::move(snapshots)};
 }
 
+ScanChunk Copy::ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy* base,
+                          const ScanFilter& filter) const {
+  if (cursor.table >= tables_.size()) return {.done = true};
+  const CopyTable& table = tables_[cursor.table];
+  const Snapshot& target = *snapshots_[cursor.table];
+  const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
+  const uint64_t content =
+      ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest() : Digest()) + filter.name;
+  const ScanOrders::Ids ids = target.scan_orders().FindOrMake(content, [&]() -> ScanOrders::Ids {
+    // A damaged ID would shift every position, for whoever takes the scan over too.
+    std::optional<std::vector<uint64_t>> listed = CheckedDifferingIds(target, old);
+    if (!listed) return nullptr;
+    if (filter.keeps) std::erase_if(*listed, [&](uint64_t id) { return !filter.keeps(cursor.table, id); });
+    SortIds(*listed);
+    return std::make_shared<const std::vector<uint64_t>>(*std::move(listed));
+  });
+  if (ids == nullptr || !target.view().HasSoundDirectory()) return {.done = true, .damaged = true};
+  const uint64_t position = cursor.content == content ? std::min<uint64_t>(cursor.position, ids->size()) : 0;
+  RecordBatch batch{.table = table.name};
+  const Result<size_t> read = ReadRecords(target, std::span(*ids).subspan(position), max_bytes, batch);
+  if (!read.ok()) return {.done = true, .damaged = true};
+  ScanChunk chunk{.next = {cursor.table, content, position + *read}, .done = position + *read == ids->size()};
+  if (*read > 0) chunk.batches.push_back(std::move(batch));
+  if (*read == ids->size()) EndScan(chunk.next);
+  return chunk;
+}
+
+void Copy::EndScan(const ScanCursor& cursor) const {
+  if (cursor.table < tables_.size()) snapshots_[cursor.table]->scan_orders().Forget(cursor.content);
+}
+
 ScanChunk Copy::Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base,
                      const ScanFilter& filter) const {
   ScanChunk chunk{.next = cursor};
-  ScanCursor& next = chunk.next;
   size_t bytes = 0;
-  while (next.table < tables_.size()) {
-    const CopyTable& table = tables_[next.table];
-    const Snapshot& target = *snapshots_[next.table];
-    const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
-    const uint64_t content =
-        Mix(table.digest.checksum) + (old != nullptr ? old->digest().checksum : 0) + filter.name;
-    // Before the order is made: a damaged ID would shift every position, for whoever takes the scan over too.
-    const bool begins = next.content != content || next.position == 0;
-    if (begins && (!IsSound(target) || (old != nullptr && !IsSound(*old))))
-      return {.done = true, .damaged = true};
-    const ScanOrders::Ids ids = target.scan_orders().FindOrMake(content, [&] {
-      std::vector<uint64_t> sorted = DifferingIds(target, old);
-      if (filter.keeps) std::erase_if(sorted, [&](uint64_t id) { return !filter.keeps(next.table, id); });
-      std::ranges::sort(sorted);
-      return sorted;
-    });
-    if (next.content != content || next.position > ids->size()) next = {next.table, content, 0};
-    RecordBatch batch{.table = table.name};
-    const Result<size_t> read =
-        ReadRecords(target, std::span(*ids).subspan(next.position), max_bytes - bytes, batch);
-    if (!read.ok()) return {.done = true, .damaged = true};
-    next.position += *read;
-    bytes += batch.ids.size() + batch.rows.size() + batch.deleted.size();
-    if (batch.upserts() + batch.deletes() > 0) chunk.batches.push_back(std::move(batch));
-    if (next.position < ids->size()) break;
-    target.scan_orders().Forget(content);
-    next = {.table = next.table + 1};
+  while (chunk.next.table < tables_.size()) {
+    ScanChunk piece = ScanPiece(chunk.next, max_bytes - bytes, base, filter);
+    if (piece.damaged) return piece;
+    for (RecordBatch& batch : piece.batches) {
+      bytes += batch.ids.size() + batch.rows.size() + batch.deleted.size();
+      chunk.batches.push_back(std::move(batch));
+    }
+    chunk.next = piece.next;
+    if (!piece.done) break;
+    EndScan(piece.next);
+    chunk.next = {.table = piece.next.table + 1};
     if (bytes >= max_bytes) break;
   }
-  chunk.done = next.table >= tables_.size();
+  chunk.done = chunk.next.table >= tables_.size();
   return chunk;
 }
 

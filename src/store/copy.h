@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "base/random.h"
 #include "model/records.h"
 #include "model/shard_call.h"
@@ -45,6 +46,14 @@ struct ScanCursor {
   uint64_t content = 0;  // Stands for the table's rows and its base's.
   uint64_t position = 0;
   SHEAF_FIELDS(table, content, position)
+
+  static uint64_t ContentOf(const Digest& table, const Digest& base) {
+    return Mix(table.checksum) + base.checksum;
+  }
+  // How many positions a chunk of one table spans, unless it is the last.
+  static uint64_t StepFor(size_t max_bytes, uint32_t row_bytes) {
+    return max_bytes / (sizeof(uint64_t) + row_bytes) + 1;
+  }
 };
 
 // Which IDs a scan yields, by the table's position. Two filters that differ must have different names.
@@ -106,6 +115,12 @@ class Copy {
   // safe to pass.
   ScanChunk Scan(const ScanCursor& cursor, size_t max_bytes, const Copy* base = nullptr,
                  const ScanFilter& filter = {}) const;
+
+  // The chunk of one table at a cursor that the caller has worked out, in any order. It is `done` at or past
+  // the table's end. The sorted IDs of a table of several chunks are kept until EndScan.
+  ScanChunk ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy* base,
+                      const ScanFilter& filter = {}) const;
+  void EndScan(const ScanCursor& cursor) const;
 
   bool HasTable(std::string_view name, uint32_t row_bytes) const;
 

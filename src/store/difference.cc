@@ -3,11 +3,17 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/cpu_pace.h"
 #include "base/status.h"
+#include "store/copy.h"
 #include "store/snapshot_editor.h"
 
 namespace sheaf {
 namespace {
+
+void PaceNowAndThen(size_t row) {
+  if (row % 1024 == 0) PaceBackgroundWork();
+}
 
 Bytes CopyIds(std::span<const uint64_t> ids) { return Bytes::Copy(std::as_bytes(ids)); }
 
@@ -18,6 +24,7 @@ std::vector<uint64_t> UnsharedIds(const Snapshot& table, const Snapshot* other) 
   std::vector<uint64_t> ids;
   std::vector<SlotNumber> slots;
   for (size_t position = 0; position < table.end(); slots.clear()) {
+    PaceBackgroundWork();
     position = table.ListSlots(position, others, slots);
     for (const SlotNumber slot : slots) Prefetch(table.view().Slot(slot));
     for (const SlotNumber slot : slots) ids.push_back(IdIn(table.view().Slot(slot)));
@@ -25,13 +32,57 @@ std::vector<uint64_t> UnsharedIds(const Snapshot& table, const Snapshot* other) 
   return ids;
 }
 
+// Calls `visit` with each ID, and returns false if it meets damage. Going by the slots' order, and not the
+// index's, makes it several times faster.
+bool VisitSoundIds(const Snapshot& table, const auto& visit) {
+  constexpr size_t kWordBits = 64;
+  const TableView& view = table.view();
+  if (!view.HasSoundDirectory()) return false;
+  std::vector<std::vector<uint64_t>> used(view.mask.extents());  // For each extent, a bit for each slot.
+  std::vector<SlotNumber> slots;
+  for (size_t position = 0; position < table.end(); slots.clear()) {
+    PaceBackgroundWork();
+    if (!IndexPage(view.directory[position]).IsSound()) return false;
+    position = table.ListSlots(position, {}, slots);
+    for (const SlotNumber slot : slots) {
+      std::vector<uint64_t>& words = used[slot / kExtentSlots];
+      const size_t word = slot % kExtentSlots / kWordBits;
+      if (word >= words.size()) words.resize(word + 1);
+      words[word] |= uint64_t{1} << slot % kWordBits;
+    }
+  }
+  for (size_t extent = 0; extent < used.size(); ++extent) {
+    for (size_t word = 0; word < used[extent].size(); ++word) {
+      PaceBackgroundWork();
+      for (uint64_t bits = used[extent][word]; bits != 0; bits &= bits - 1) {
+        const std::byte* slot = view.Slot(extent * kExtentSlots + word * kWordBits + std::countr_zero(bits));
+        if (!IsSoundSlot(slot, view.row_bytes)) return false;
+        visit(IdIn(slot));
+      }
+    }
+  }
+  return true;
+}
+
 }  // namespace
+
+std::optional<std::vector<uint64_t>> CheckedDifferingIds(const Snapshot& target, const Snapshot* base) {
+  if (base != nullptr) {
+    const auto is_sound = [](const Snapshot& table) { return VisitSoundIds(table, [](uint64_t) {}); };
+    return is_sound(target) && is_sound(*base) ? std::optional(DifferingIds(target, base)) : std::nullopt;
+  }
+  std::vector<uint64_t> ids;
+  ids.reserve(target.digest().rows);
+  if (!VisitSoundIds(target, [&](uint64_t id) { ids.push_back(id); })) return std::nullopt;
+  return ids;
+}
 
 std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base) {
   std::vector<uint64_t> mine = UnsharedIds(target, base);
   if (base == nullptr) return mine;
   std::vector<uint64_t> ids;
   for (size_t i = 0; i < mine.size(); ++i) {
+    PaceNowAndThen(i);
     target.view().LookAhead(mine, i);
     base->view().LookAhead(mine, i);
     const std::byte* row = target.Find(mine[i]);
@@ -41,6 +92,7 @@ std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base)
   }
   const std::vector<uint64_t> theirs = UnsharedIds(*base, &target);
   for (size_t i = 0; i < theirs.size(); ++i) {
+    PaceNowAndThen(i);
     target.view().LookAhead(theirs, i);
     if (target.Find(theirs[i]) == nullptr) ids.push_back(theirs[i]);
   }
@@ -50,7 +102,8 @@ std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base)
 Result<size_t> ReadRecords(const Snapshot& table, std::span<const uint64_t> ids, size_t max_bytes,
                            RecordBatch& batch) {
   const size_t row_bytes = table.row_bytes();
-  ids = ids.first(std::min(ids.size(), max_bytes / (sizeof(uint64_t) + row_bytes) + 1));
+  PaceBackgroundWork();
+  ids = ids.first(std::min<uint64_t>(ids.size(), ScanCursor::StepFor(max_bytes, table.row_bytes())));
   std::vector<uint64_t> upserts;
   std::vector<uint64_t> deletes;
   Buffer rows(ids.size() * row_bytes);
@@ -77,6 +130,7 @@ Result<Snapshot::Handle> Transplant(PageHeap& heap, const Snapshot& source, cons
                       : std::ranges::count_if(ids, [&](uint64_t id) { return source.Find(id) != nullptr; });
   SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap, source.row_bytes(), base, puts));
   for (size_t i = 0; i < ids.size(); ++i) {
+    PaceNowAndThen(i);
     source.view().LookAhead(ids, i);
     editor.view().LookAhead(ids, i);
     const std::byte* row = source.Find(ids[i]);

@@ -12,6 +12,7 @@
 #include <cstdio>
 #include <cstring>
 #include <filesystem>
+#include <mutex>
 #include <utility>
 
 #include "base/file.h"
@@ -26,8 +27,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A direct write's memory, offset and size must be multiples of the disk's block.
-constexpr size_t kDirectAlignment = 4096;
+constexpr size_t kLeastDirectReadBytes = size_t{32} << 10;
 constexpr size_t kDirectWriteBytes = size_t{1} << 20;
 // A file no longer than this is not worth a huge page.
 constexpr size_t kHeadBytes = size_t{128} << 10;
@@ -49,7 +49,7 @@ class DiskWriter final : public WritableFile {
   // would all wait for their disks at once, and then all leave them idle.
   void BypassCache() override {
     head_left_ = kHeadBytes;
-    next_write_bytes_ = RoundUp(1 + (RandomSeed() % kDirectWriteBytes), kDirectAlignment);
+    next_write_bytes_ = RoundUp(1 + (RandomSeed() % kDirectWriteBytes), kDiskBlockBytes);
   }
 
   Status Append(std::span<const ByteSpan> pieces) override {
@@ -67,7 +67,7 @@ class DiskWriter final : public WritableFile {
     head_left_ = 0;
     const HugeMemory page = std::exchange(gathered_, {});
     const ByteSpan rest(page.data(), std::exchange(gathered_bytes_, 0));
-    const size_t whole_blocks = rest.size() / kDirectAlignment * kDirectAlignment;
+    const size_t whole_blocks = rest.size() / kDiskBlockBytes * kDiskBlockBytes;
     SHEAF_TRY(Write(std::array{rest.first(whole_blocks)}));
     SetDirect(false);
     return Write(std::array{rest.subspan(whole_blocks)});
@@ -176,6 +176,19 @@ class DiskReader final : public ReadableFile {
     return {};
   }
 
+  // Whatever keeps a direct read from giving it all, the ordinary one has the last word.
+  Result<const std::byte*> ReadOnce(uint64_t offset, size_t size, std::byte* room) override {
+    if (size >= kLeastDirectReadBytes) {
+      std::call_once(direct_opened_,
+                     [&] { direct_ = Fd(open(path_.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)); });
+      const size_t lead = offset % kDiskBlockBytes;
+      const ssize_t got = pread(direct_.get(), room, RoundUp(lead + size, kDiskBlockBytes),
+                                static_cast<off_t>(offset - lead));
+      if (std::cmp_greater_equal(got, lead + size)) return static_cast<const std::byte*>(room + lead);
+    }
+    return ReadableFile::ReadOnce(offset, size, room);
+  }
+
   Result<uint64_t> Size() override {
     struct stat info{};
     if (fstat(fd_.get(), &info) != 0) return DiskError("cannot examine " + path_);
@@ -196,6 +209,8 @@ class DiskReader final : public ReadableFile {
  private:
   Fd fd_;
   std::string path_;
+  std::once_flag direct_opened_;
+  Fd direct_;
 };
 
 class DiskEnv final : public Env {

@@ -7,6 +7,9 @@
 namespace sheaf {
 namespace {
 
+// More than a publisher sends in one message.
+constexpr uint64_t kLeastBytesPerThread = uint64_t{3} << 20;
+
 bool IsEmpty(const RecordBatch& batch) { return batch.upserts() + batch.deletes() == 0; }
 
 std::string Describe(const TableTally& tally) {
@@ -91,18 +94,37 @@ Status Draft::Write(Writer& writer, uint64_t sequence, std::span<const RecordBat
   if (!segment_) {
     SHEAF_ASSIGN(segment_, SegmentWriter::Create(env_, segment_number_, read_soon_));
   }
-  SHEAF_ASSIGN(const std::vector<Chunk> chunks, segment_->Append(batches));
+  uint64_t bytes = 0;
+  std::vector<std::byte*> slots;
+  for (const RecordBatch& batch : batches) {
+    bytes += batch.rows.size();
+    const auto staged = staged_.find(batch.table);
+    slots.push_back(staged != staged_.end() ? staged->second.ClaimFor(batch) : nullptr);
+  }
+  // The first job waits for the disk, while each other takes one batch into memory.
+  std::vector<Chunk> chunks;
+  std::vector<TableTally> tallies(batches.size());
+  Crew crew(std::min<uint64_t>(threads_, bytes / kLeastBytesPerThread + 1));
+  SHEAF_TRY(crew.ForEach(1 + batches.size(), [&](size_t job) -> Status {
+    if (job == 0) {
+      SHEAF_ASSIGN(chunks, segment_->Append(batches));
+      return {};
+    }
+    tallies[job - 1].Add(batches[job - 1]);
+    if (slots[job - 1] != nullptr) StagedTable::Fill(slots[job - 1], batches[job - 1]);
+    return {};
+  }));
   disk_bytes_ = segment_->bytes();
   for (size_t i = 0; i < batches.size(); ++i) {
     const RecordBatch& batch = batches[i];
     if (IsEmpty(batch)) continue;
     Received& received = writer.tables[batch.table];
-    received.tally.Add(batch);
+    received.tally.upserts += tallies[i].upserts;
+    received.tally.deletes += tallies[i].deletes;
     received.chunks.push_back(chunks[i]);
     received.sequences.push_back(sequence);
     if (batch.upserts() > 0) received.row_sizes.insert(batch.row_bytes);
-    const auto staged = staged_.find(batch.table);
-    if (staged != staged_.end() && !staged->second.Add(batch)) RemoveStaged(batch.table);
+    if (slots[i] == nullptr) RemoveStaged(batch.table);
   }
   return {};
 }

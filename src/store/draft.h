@@ -22,7 +22,8 @@ namespace sheaf {
 // The draft never removes its file: the store does, once neither a draft nor a copy refers to it.
 class Draft {
  public:
-  Draft(Env& env, uint64_t segment_number) : env_(env), segment_number_(segment_number) {}
+  Draft(Env& env, uint64_t segment_number, size_t threads = 1)
+      : env_(env), segment_number_(segment_number), threads_(threads) {}
 
   // The first failure of the disk or of memory, which ended the draft.
   const Status& failure() const { return failure_; }
@@ -95,6 +96,7 @@ class Draft {
 
   Env& env_;
   uint64_t segment_number_;
+  size_t threads_;
   std::optional<SegmentWriter> segment_;  // From the first record until it is durable.
   std::map<std::string, Writer> writers_;
   std::map<std::string, StagedTable> staged_;  // Each has every record that arrived for its table.

@@ -14,6 +14,9 @@
 
 namespace sheaf {
 
+// What bypasses the page cache has its memory, offset and size in multiples of this.
+inline constexpr size_t kDiskBlockBytes = 4096;
+
 // A new file, written from start to end. Destroying it closes it without a sync.
 class WritableFile {
  public:
@@ -34,12 +37,20 @@ class WritableFile {
   virtual Status Sync() = 0;
 };
 
+// Thread-safe.
 class ReadableFile {
  public:
   virtual ~ReadableFile() = default;
 
   // Fills `out` with `size` bytes from `offset`. A file that is too short is kCorrupt.
   virtual Status Read(uint64_t offset, size_t size, void* out) = 0;
+
+  // The same for bytes that need not pass through the page cache. Returns where in `room` they are. That
+  // starts at a multiple of kDiskBlockBytes, and has two such blocks more than `size`.
+  virtual Result<const std::byte*> ReadOnce(uint64_t offset, size_t size, std::byte* room) {
+    const Status status = Read(offset, size, room);
+    return status.ok() ? Result<const std::byte*>(room) : status;
+  }
 
   virtual Result<uint64_t> Size() = 0;
 

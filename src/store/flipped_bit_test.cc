@@ -246,8 +246,11 @@ TEST(FlippedBit, InAStagedRowLeavesTheTableToBeReadFromItsSegment) {
   const RecordBatch sent = Batch("t", Fill(kReplace, 1, 1, 4));
   for (const bool damaged : {false, true}) {
     StagedTable staged = *StagedTable::Create(*heap, {"t", 4, 1, 1});
-    ASSERT_TRUE(staged.Add(Batch("t", Fill(kReplace, 1, 1, 4, /*first=*/damaged ? 1 : 0))));
-    EXPECT_EQ(std::move(staged).Finish(*heap, Tally("w", {&sent, 1}).tables[0].upserts) == nullptr, damaged);
+    const RecordBatch kept = Batch("t", Fill(kReplace, 1, 1, 4, /*first=*/damaged ? 1 : 0));
+    StagedTable::Fill(staged.ClaimFor(kept), kept);
+    Crew crew(1);
+    EXPECT_EQ(std::move(staged).Finish(*heap, Tally("w", {&sent, 1}).tables[0].upserts, crew) == nullptr,
+              damaged);
   }
 }
 

@@ -5,22 +5,51 @@
 #include "base/status.h"
 #include "store/difference.h"
 #include "store/table_builder.h"
+#include "store/table_stream.h"
 
 namespace sheaf {
 namespace {
 
-// Loads each distinct table once.
+constexpr uint64_t kLeastBytesPerThread = uint64_t{16} << 20;
+
+// One table of one copy.
+struct Place {
+  const CopyRecord* record;
+  size_t position;
+  Result<Snapshot::Handle> outcome = Snapshot::Handle();
+
+  const Chain& chain() const { return record->chains[position]; }
+  const CopyTable& table() const { return record->tables[position]; }
+};
+
+// The places whose chains begin with one layer, and so may share rows. Each family is loaded by itself.
+using Family = std::vector<Place*>;
+
+Layer RootOf(const Chain& chain) { return chain.empty() ? Layer() : chain.front(); }
+
+// Loads each distinct table of one family once.
 class TableLoader {
  public:
-  TableLoader(Env& env, PageHeap& heap, const HeldCopies& copies, LoadedTables spared)
-      : heap_(heap), builder_(env, heap, /*cold=*/true), loaded_(std::move(spared)) {
-    for (const auto& [key, held] : copies) {
-      for (size_t i = 0; i < held.record.chains.size(); ++i) {
-        if (!held.record.chains[i].empty()) loaded_[held.record.chains[i]] = held.copy->snapshots()[i];
-      }
+  TableLoader(SegmentShelf& shelf, PageHeap& heap, TableStreamer& streamer, LoadedTables loaded)
+      : heap_(heap), streamer_(streamer), builder_(shelf, heap), loaded_(std::move(loaded)) {}
+
+  void LoadAll(Family& family) {
+    std::ranges::stable_sort(family, {}, &Place::chain);
+    std::set<Chain> forks;
+    for (size_t i = 0; i + 1 < family.size(); ++i) {
+      const Chain& chain = family[i]->chain();
+      const size_t common = CommonLayers(chain, family[i + 1]->chain());
+      if (common > 0 && common < chain.size() && !Has(chain))
+        forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
+    }
+    for (Place* place : family) {
+      while (!forks.empty() && *forks.begin() < place->chain())
+        LoadFork(forks.extract(forks.begin()).value(), place->table().row_bytes);
+      place->outcome = Load(place->chain(), place->table());
     }
   }
 
+ private:
   bool Has(const Chain& chain) const { return loaded_.contains(chain); }
 
   // Chains must come in sorted order, which puts each after those that it extends.
@@ -29,7 +58,7 @@ class TableLoader {
     if (const auto found = loaded_.find(chain); found != loaded_.end()) {
       snapshot = found->second;
     } else {
-      SHEAF_ASSIGN(snapshot, Build(chain, table.row_bytes));
+      SHEAF_ASSIGN(snapshot, Build(chain, table.row_bytes, &table));
     }
     if (snapshot->digest() != table.digest || snapshot->row_bytes() != table.row_bytes) {
       return Error(Code::kCorrupt, "the rows do not match their digest");
@@ -42,13 +71,12 @@ class TableLoader {
   // If it cannot be read, they fail by themselves.
   void LoadFork(const Chain& chain, uint32_t row_bytes) {
     if (Has(chain)) return;
-    if (Result<Snapshot::Handle> snapshot = Build(chain, row_bytes); snapshot.ok())
+    if (Result<Snapshot::Handle> snapshot = Build(chain, row_bytes, nullptr); snapshot.ok())
       loaded_[chain] = *std::move(snapshot);
   }
 
- private:
-  // As a delta on a relative, if one is loaded.
-  Result<Snapshot::Handle> Build(const Chain& chain, uint32_t row_bytes) {
+  // As a delta on a relative, if one is loaded. `table` is what the result should be, if that is known.
+  Result<Snapshot::Handle> Build(const Chain& chain, uint32_t row_bytes, const CopyTable* table) {
     const Snapshot* parent = nullptr;
     size_t parent_layers = 0;
     const Snapshot* sibling = nullptr;
@@ -61,65 +89,120 @@ class TableLoader {
       parent = snapshot.get();
       parent_layers = other.size();
     }
-    SHEAF_ASSIGN(Snapshot::Handle built,
-                 builder_.Build(row_bytes, parent, std::span(chain).subspan(parent_layers)));
+    Snapshot::Handle built;
+    if (parent == nullptr && table != nullptr) {
+      SHEAF_ASSIGN(built, streamer_.Load(chain, *table));
+    }
+    if (built == nullptr) {
+      SHEAF_ASSIGN(built, builder_.Build(row_bytes, parent, std::span(chain).subspan(parent_layers)));
+    }
     if (parent != nullptr || sibling == nullptr) return built;
     return Transplant(heap_, *built, sibling, sibling);
   }
 
   PageHeap& heap_;
+  TableStreamer& streamer_;
   TableBuilder builder_;
   LoadedTables loaded_;
 };
 
+// By copy, and then by table.
+std::vector<std::vector<Place>> PlacesOf(const CopyList& list) {
+  std::vector<std::vector<Place>> places;
+  for (const CopyRecord& record : list.copies) {
+    places.emplace_back();
+    for (size_t i = 0; i < record.tables.size(); ++i) places.back().push_back({&record, i});
+  }
+  return places;
+}
+
+std::map<Layer, Family> FamiliesOf(std::vector<std::vector<Place>>& places) {
+  std::map<Layer, Family> families;
+  for (std::vector<Place>& of_copy : places) {
+    for (Place& place : of_copy) families[RootOf(place.chain())].push_back(&place);
+  }
+  return families;
+}
+
+void LoadFamilies(Env& env, PageHeap& heap, size_t threads, std::map<Layer, Family> families,
+                  const LoadedTables& loaded) {
+  std::map<Layer, LoadedTables> relatives;
+  for (const auto& entry : loaded) relatives[RootOf(entry.first)].insert(entry);
+  struct Job {
+    uint64_t bytes;
+    Family family;
+    LoadedTables loaded;
+  };
+  std::vector<Job> jobs;
+  uint64_t all_bytes = 0;
+  for (auto& [root, family] : families) {
+    jobs.push_back({BytesOf(family.back()->chain()), std::move(family), std::move(relatives[root])});
+    all_bytes += jobs.back().bytes;
+  }
+  // The small ones then keep the disk busy while the large ones are indexed.
+  std::ranges::stable_sort(jobs, std::greater(), &Job::bytes);
+
+  Crew crew(std::min<uint64_t>(threads, all_bytes / kLeastBytesPerThread + 1));
+  SegmentShelf shelf(env, /*cold=*/true);
+  TableStreamer streamer(shelf, heap, crew);
+  std::ignore = crew.ForEach(jobs.size(), [&](size_t i) {
+    TableLoader(shelf, heap, streamer, std::move(jobs[i].loaded)).LoadAll(jobs[i].family);
+    return Status();
+  });
+}
+
+Result<HeldCopy> Assemble(const CopyRecord& record, std::span<const Place> places) {
+  std::vector<Snapshot::Handle> snapshots;
+  for (const Place& place : places) {
+    if (!place.outcome.ok()) return place.outcome.status().Within(Cat("table '", place.table().name, "'"));
+    snapshots.push_back(*place.outcome);
+  }
+  return HeldCopy::Of(record, std::move(snapshots));
+}
+
 }  // namespace
 
-void LoadCopies(Env& env, PageHeap& heap, const CopyList& list, HeldCopies& copies, Damage& damage,
-                LoadedTables spared) {
-  struct Place {
-    size_t copy;
-    size_t table;
-  };
-  std::multimap<Chain, Place> places;
-  std::vector<std::vector<Snapshot::Handle>> snapshots;
-  for (const CopyRecord& record : list.copies) {
-    for (size_t i = 0; i < record.tables.size(); ++i)
-      places.emplace(record.chains[i], Place{snapshots.size(), i});
-    snapshots.emplace_back(record.tables.size());
-  }
-
-  TableLoader loader(env, heap, copies, std::move(spared));
-  std::set<Chain> forks;
-  for (auto place = places.begin(); place != places.end() && std::next(place) != places.end(); ++place) {
-    const Chain& chain = place->first;
-    const size_t common = CommonLayers(chain, std::next(place)->first);
-    if (common > 0 && common < chain.size() && !loader.Has(chain))
-      forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
-  }
-
-  std::set<size_t> lost;
-  for (const auto& [chain, place] : places) {
-    const CopyTable& table = list.copies[place.copy].tables[place.table];
-    while (!forks.empty() && *forks.begin() < chain)
-      loader.LoadFork(forks.extract(forks.begin()).value(), table.row_bytes);
-    if (lost.contains(place.copy)) continue;
-    Result<Snapshot::Handle> snapshot = loader.Load(chain, table);
-    if (!snapshot.ok()) {
-      damage.findings.push_back(Cat("table '", table.name, "': ", snapshot.status().message()));
-      lost.insert(place.copy);
-    } else {
-      snapshots[place.copy][place.table] = *std::move(snapshot);
+void LoadCopies(Env& env, PageHeap& heap, size_t threads, const CopyList& list, HeldCopies& copies,
+                Damage& damage, LoadedTables spared) {
+  for (const auto& [key, held] : copies) {
+    for (size_t i = 0; i < held.record.chains.size(); ++i) {
+      if (!held.record.chains[i].empty()) spared[held.record.chains[i]] = held.copy->snapshots()[i];
     }
   }
-
+  std::vector<std::vector<Place>> places = PlacesOf(list);
+  LoadFamilies(env, heap, threads, FamiliesOf(places), spared);
   for (size_t i = 0; i < list.copies.size(); ++i) {
     const CopyRecord& record = list.copies[i];
-    if (lost.contains(i)) {
-      damage.lost.push_back(record.key);
+    if (Result<HeldCopy> held = Assemble(record, places[i]); held.ok()) {
+      copies[record.key] = *std::move(held);
     } else {
-      copies[record.key] = HeldCopy::Of(record, std::move(snapshots[i]));
+      damage.findings.push_back(held.status().message());
+      damage.lost.push_back(record.key);
     }
   }
+}
+
+LoadedTables LoadFirstCopies(Env& env, PageHeap& heap, size_t threads, const CopyList& list,
+                             std::span<const CopyKey> first, HeldCopies& copies) {
+  const auto is_first = [&](const CopyRecord* record) { return std::ranges::count(first, record->key) > 0; };
+  std::vector<std::vector<Place>> places = PlacesOf(list);
+  std::map<Layer, Family> families = FamiliesOf(places);
+  std::erase_if(families, [&](const auto& entry) {
+    return std::ranges::none_of(entry.second, is_first, &Place::record);
+  });
+  LoadFamilies(env, heap, threads, families, {});
+  for (size_t i = 0; i < list.copies.size(); ++i) {
+    if (!is_first(&list.copies[i])) continue;
+    if (Result<HeldCopy> held = Assemble(list.copies[i], places[i]); held.ok())
+      copies[list.copies[i].key] = *std::move(held);
+  }
+  LoadedTables loaded;
+  for (const auto& [root, family] : families) {
+    for (const Place* place : family) {
+      if (place->outcome.ok() && !place->chain().empty()) loaded[place->chain()] = *place->outcome;
+    }
+  }
+  return loaded;
 }
 
 }  // namespace sheaf

@@ -20,7 +20,7 @@ class ScanOrders {
     const std::scoped_lock lock(mutex_);
     if (!orders_.contains(name) && orders_.size() == kMostOrders) orders_.clear();
     Ids& ids = orders_[name];
-    if (ids == nullptr) ids = std::make_shared<const std::vector<uint64_t>>(make());
+    if (ids == nullptr) ids = make();
     return ids;
   }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/cpu_pace.h"
 #include "base/hash.h"
 #include "base/status.h"
 
@@ -52,6 +53,7 @@ Result<SegmentWriter> SegmentWriter::Create(Env& env, uint64_t number, bool read
 }
 
 Status SegmentWriter::Write(std::span<const ByteSpan> pieces) {
+  PaceBackgroundWork();
   SHEAF_TRY(file_->Append(pieces));
   for (const ByteSpan piece : pieces) bytes_ += piece.size();
   return {};
@@ -146,28 +148,43 @@ Status SegmentReader::ReadIndex(const SegmentRef& ref) {
   return {};
 }
 
-Status SegmentReader::ReadChecked(uint64_t offset, size_t size, uint64_t checksum, void* out) {
+Status SegmentReader::VerifyAt(uint64_t offset, ByteSpan bytes, uint64_t checksum) const {
+  return Checksum(bytes) == checksum ? Status()
+                                     : Damaged(number_, Cat("fails its checksum at byte ", offset));
+}
+
+Status SegmentReader::VerifyIds(const Chunk& chunk, const std::byte* ids) const {
+  const ByteSpan all(ids, chunk.ids() * sizeof(uint64_t));
+  const size_t upserted = chunk.upserts * sizeof(uint64_t);
+  if (IdsChecksum(all.first(upserted), all.subspan(upserted)) == chunk.ids_checksum) return {};
+  return Damaged(number_, Cat("fails its checksum at byte ", chunk.offset));
+}
+
+Status SegmentReader::Verify(const Chunk& chunk, uint32_t row_bytes, const std::byte* content) const {
+  SHEAF_TRY(VerifyIds(chunk, content));
+  const size_t id_bytes = chunk.ids() * sizeof(uint64_t);
+  return VerifyAt(chunk.offset + id_bytes, {content + id_bytes, size_t{chunk.upserts} * row_bytes},
+                  chunk.rows_checksum);
+}
+
+Status SegmentReader::ReadChecked(uint64_t offset, size_t size, uint64_t checksum, void* out) const {
   SHEAF_TRY(file_->Read(offset, size, out));
-  if (Checksum(ByteSpan(static_cast<const std::byte*>(out), size)) == checksum) return {};
-  return Damaged(number_, Cat("fails its checksum at byte ", offset));
+  return VerifyAt(offset, {static_cast<const std::byte*>(out), size}, checksum);
 }
 
-Status SegmentReader::ReadIds(const Chunk& chunk, uint64_t* ids) {
+Status SegmentReader::ReadIds(const Chunk& chunk, uint64_t* ids) const {
+  PaceBackgroundWork();
   SHEAF_TRY(file_->Read(chunk.offset, chunk.ids() * sizeof(uint64_t), ids));
-  const std::span<const uint64_t> all(ids, chunk.ids());
-  if (IdsChecksum(std::as_bytes(all.first(chunk.upserts)), std::as_bytes(all.last(chunk.deletes))) !=
-      chunk.ids_checksum) {
-    return Damaged(number_, Cat("fails its checksum at byte ", chunk.offset));
-  }
-  return {};
+  return VerifyIds(chunk, reinterpret_cast<const std::byte*>(ids));
 }
 
-Result<const std::byte*> SegmentReader::ReadRows(const Chunk& chunk, uint32_t row_bytes) {
+Result<const std::byte*> SegmentReader::ReadRows(const Chunk& chunk, uint32_t row_bytes,
+                                                 std::vector<std::byte>& room) const {
   const size_t size = size_t{chunk.upserts} * row_bytes;
-  if (rows_.size() < size) rows_.resize(size);
+  if (room.size() < size) room.resize(size);
   SHEAF_TRY(
-      ReadChecked(chunk.offset + chunk.ids() * sizeof(uint64_t), size, chunk.rows_checksum, rows_.data()));
-  return static_cast<const std::byte*>(rows_.data());
+      ReadChecked(chunk.offset + chunk.ids() * sizeof(uint64_t), size, chunk.rows_checksum, room.data()));
+  return static_cast<const std::byte*>(room.data());
 }
 
 }  // namespace sheaf

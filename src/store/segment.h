@@ -103,7 +103,8 @@ class SegmentWriter {
   uint64_t bytes_ = 0;
 };
 
-// Safe on any file. Damage of every kind, a missing file included, is kCorrupt.
+// Safe on any file. Damage of every kind, a missing file included, is kCorrupt. Its const methods are
+// thread-safe.
 class SegmentReader {
  public:
   static Result<SegmentReader> Open(Env& env, const SegmentRef& ref);
@@ -119,10 +120,17 @@ class SegmentReader {
   const SegmentIndex& index() const { return index_; }
 
   // Reads the chunk's upserted IDs and then its deleted ones into `ids`, which has room for chunk.ids().
-  Status ReadIds(const Chunk& chunk, uint64_t* ids);
+  Status ReadIds(const Chunk& chunk, uint64_t* ids) const;
 
-  // The rows are valid until the next call.
-  Result<const std::byte*> ReadRows(const Chunk& chunk, uint32_t row_bytes);
+  // The rows are in `room`, or else valid until the next call.
+  Result<const std::byte*> ReadRows(const Chunk& chunk, uint32_t row_bytes,
+                                    std::vector<std::byte>& room) const;
+  Result<const std::byte*> ReadRows(const Chunk& chunk, uint32_t row_bytes) {
+    return ReadRows(chunk, row_bytes, rows_);
+  }
+
+  // Checks a whole chunk that the caller has read from file().
+  Status Verify(const Chunk& chunk, uint32_t row_bytes, const std::byte* content) const;
 
   void ReleaseRows() { rows_ = decltype(rows_)(); }
 
@@ -135,7 +143,9 @@ class SegmentReader {
   static Result<SegmentReader> OpenFile(Env& env, const SegmentRef& ref);
   Result<Buffer> ReadEncodedIndex(const SegmentRef& ref);
   Status ReadIndex(const SegmentRef& ref);
-  Status ReadChecked(uint64_t offset, size_t size, uint64_t checksum, void* out);
+  Status ReadChecked(uint64_t offset, size_t size, uint64_t checksum, void* out) const;
+  Status VerifyIds(const Chunk& chunk, const std::byte* ids) const;
+  Status VerifyAt(uint64_t offset, ByteSpan bytes, uint64_t checksum) const;
 
   std::unique_ptr<ReadableFile> file_;
   uint64_t number_;

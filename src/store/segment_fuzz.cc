@@ -41,7 +41,8 @@ void BuildEveryPart(Env& env, const SegmentRef& ref) {
   const Result<SegmentReader> reader = SegmentReader::Open(env, ref);
   if (!reader.ok()) return;
   const auto heap = std::make_shared<PageHeap>(0);
-  TableBuilder builder(env, *heap, /*cold=*/true);
+  SegmentShelf shelf(env, /*cold=*/true);
+  TableBuilder builder(shelf, *heap);
   Snapshot::Handle last;
   for (const auto& [name, part] : reader->index().parts) {
     const Snapshot* base = last != nullptr && last->row_bytes() == part.row_bytes ? last.get() : nullptr;
@@ -104,7 +105,8 @@ Folder MakeValidFolder() {
   Chain chain;
   for (const auto& [name, part] : index.parts) {
     chain.push_back({ref, name, part.bytes()});
-    const Digest digest = (*TableBuilder(env, *heap, /*cold=*/true).Build(2, nullptr, chain))->digest();
+    SegmentShelf shelf(env, /*cold=*/true);
+    const Digest digest = (*TableBuilder(shelf, *heap).Build(2, nullptr, chain))->digest();
     list.copies.push_back({{{1, chain.size()}, 0}, chain.size(), {{"t", 2, digest}}, {chain}});
   }
   return {std::string(AsText(Encode(list))), std::string(AsText(Encode(index))), body};

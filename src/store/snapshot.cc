@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/cpu_pace.h"
+
 namespace sheaf {
 
 Snapshot::~Snapshot() {
@@ -19,6 +21,7 @@ void Snapshot::FreeWhatNoOtherHas() const {
     const PageRef page = view_.directory[position];
     const auto shares_it = [&](const TableView* other) { return other->Page(FirstKeyAt(position)) == page; };
     if (std::ranges::any_of(others, shares_it) || !IndexPage(page).IsSound()) continue;
+    PaceBackgroundWork();
     slots.clear();
     ListSlots(position, others, slots);
     for (const SlotNumber slot : slots) Prefetch(view_.Slot(slot));

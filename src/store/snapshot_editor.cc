@@ -17,6 +17,58 @@ Status CheckRowCount(size_t rows) {
 
 Status Damaged() { return Error(Code::kCorrupt, "it is damaged in memory"); }
 
+Status Repeated() { return Error(Code::kConflict, "an ID is repeated"); }
+
+// Fills `keys` with those of the slots from `slot` on, and returns the slots' digest.
+Digest ReadKeys(const TableView& view, const std::byte* slot, std::span<uint64_t> keys) {
+  constexpr size_t kAheadBytes = 4096;
+  Digest digest;
+  for (uint64_t& key : keys) {
+    Prefetch(slot, kAheadBytes);
+    key = IndexKey(IdIn(slot), view.seed);
+    digest.Add(IdIn(slot), RowIn(slot), view.row_bytes);
+    slot += view.stride();
+  }
+  return digest;
+}
+
+// Equal keys mean equal IDs.
+bool HasKey(const TableView& view, uint64_t key) {
+  const auto has_it = [&](Bucket::Entry entry) { return IndexKey(IdIn(view.Slot(entry)), view.seed) == key; };
+  return view.Search(key, has_it).bucket != nullptr;
+}
+
+// The keys that begin with the same few bits. No page has keys of two shares.
+struct KeyShare {
+  uint64_t number = 0;
+  uint64_t count = 1;
+
+  bool Has(uint64_t key) const { return (key >> 32) * count >> 32 == number; }
+};
+
+// Indexes the share's slots among those from `first` on. Any whose page is full is added to `left` instead.
+Status IndexShare(const TableView& shared_view, KeyShare share, SlotNumber first,
+                  std::span<const uint64_t> keys, std::vector<SlotNumber>& left) {
+  const TableView view = shared_view;  // So that its fields can stay in registers.
+  // One row's steps each wait for the last. Short loops over a lot let the processor overlap several rows.
+  std::array<uint32_t, 64> lot{};
+  for (uint32_t next = 0; next < keys.size();) {
+    size_t count = 0;
+    for (; next < keys.size() && count < lot.size(); ++next) {
+      lot[count] = next;
+      count += share.Has(keys[next]) ? 1 : 0;
+    }
+    for (const uint32_t i : std::span(lot).first(count))
+      Prefetch<Cache::kFirst>(view.Page(keys[i]).Home(keys[i]));
+    for (const uint32_t i : std::span(lot).first(count)) {
+      if (HasKey(view, keys[i])) return Repeated();
+      const IndexPage page(view.Page(keys[i]));
+      page.full() ? left.push_back(first + i) : page.Insert(keys[i], view.mask, first + i);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 SnapshotEditor::SnapshotEditor(std::shared_ptr<Arena> arena)
@@ -81,33 +133,47 @@ Status SnapshotEditor::ShortenTags() {
 }
 
 Result<SnapshotEditor> SnapshotEditor::Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots,
-                                             size_t rows) {
-  constexpr size_t kLot = 64;
+                                             size_t rows, Crew& crew) {
+  // A thread's step must be worth starting it for. A lone one's keys should stay in its cache.
+  constexpr size_t kSharedStepBytes = size_t{4} << 20;
+  constexpr size_t kLoneStepRows = 1024;
+  constexpr size_t kLeastStepsToShare = 4;
+  constexpr size_t kMostWays = 8;  // Each looks at every key.
   SnapshotEditor editor(std::make_shared<Arena>(heap, row_bytes));
-  const std::byte* slot = slots.data();
-  const size_t stride = editor.arena().stride();
   editor.arena().AddSlots(std::move(slots), rows);
   SHEAF_TRY(editor.MakeIndex(row_bytes, rows));
-  const TableView& view = editor.view();
-  // One row's steps each wait for the last. Short loops over a lot let the processor overlap several rows.
-  std::array<uint64_t, kLot> ids{};
-  std::array<uint64_t, kLot> keys{};
-  for (SlotNumber first = 0; first < rows; first += kLot) {
-    const size_t count = std::min(kLot, rows - first);
-    for (size_t i = 0; i < count; ++i, slot += stride) {
-      Prefetch(slot, kLot * stride);
-      ids[i] = IdIn(slot);
-      keys[i] = IndexKey(ids[i], view.seed);
-      Prefetch<Cache::kFirst>(view.Page(keys[i]).Home(keys[i]));
-      editor.digest().Add(ids[i], RowIn(slot), row_bytes);
-    }
-    for (size_t i = 0; i < count; ++i) {
-      if (view.Find(ids[i], keys[i]) != nullptr) return Error(Code::kConflict, "an ID is repeated");
-      if (IndexPage(view.Page(keys[i])).full()) SHEAF_TRY(editor.MakeRoom(keys[i]));
-      IndexPage(view.Page(keys[i])).Insert(keys[i], view.mask, first + i);
+  const size_t shared_step = kSharedStepBytes / std::max(editor.arena().stride(), kCacheLineBytes);
+  const size_t ways = std::bit_floor(std::min(
+      {crew.size(), kMostWays, editor.snapshot_->end(), rows / (kLeastStepsToShare * shared_step) + 1}));
+  std::vector<uint64_t> keys(std::min(rows, ways > 1 ? ways * shared_step : kLoneStepRows));
+  for (size_t first = 0; first < rows; first += keys.size())
+    SHEAF_TRY(
+        editor.IndexSlots(first, std::span(keys).first(std::min(keys.size(), rows - first)), ways, crew));
+  return editor;
+}
+
+// Indexes as many slots as `keys` has room for. Threads share the slots first, and then the pages.
+Status SnapshotEditor::IndexSlots(SlotNumber first, std::span<uint64_t> keys, size_t ways, Crew& crew) {
+  std::vector<Digest> digests(ways);
+  SHEAF_TRY(crew.ForEach(ways, [&](size_t way) {
+    const size_t from = keys.size() * way / ways;
+    const size_t to = keys.size() * (way + 1) / ways;
+    digests[way] = ReadKeys(view(), view().Slot(first + from), keys.subspan(from, to - from));
+    return Status();
+  }));
+  std::vector<std::vector<SlotNumber>> left(ways);
+  SHEAF_TRY(crew.ForEach(
+      ways, [&](size_t way) { return IndexShare(view(), {way, ways}, first, keys, left[way]); }));
+  for (size_t way = 0; way < ways; ++way) {
+    digest() += digests[way];
+    for (const SlotNumber slot : left[way]) {
+      const uint64_t key = keys[slot - first];
+      if (HasKey(view(), key)) return Repeated();
+      SHEAF_TRY(MakeRoom(key));
+      IndexPage(view().Page(key)).Insert(key, view().mask, slot);
     }
   }
-  return editor;
+  return {};
 }
 
 Status SnapshotEditor::Put(uint64_t id, const std::byte* row) {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <span>
 
+#include "base/crew.h"
 #include "store/snapshot.h"
 
 namespace sheaf {
@@ -22,7 +23,8 @@ class SnapshotEditor {
 
   // Starts from the first `rows` slots of the block, where they stay, and makes their digest(). Fails with
   // kConflict if an ID is repeated.
-  static Result<SnapshotEditor> Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots, size_t rows);
+  static Result<SnapshotEditor> Adopt(PageHeap& heap, uint32_t row_bytes, PageHeap::Block slots, size_t rows,
+                                      Crew& crew);
 
   // Both take the row that they displace out of digest(). Adding the new row is left to the caller, who may
   // know the sum already. An absent ID may be erased.
@@ -38,6 +40,7 @@ class SnapshotEditor {
   explicit SnapshotEditor(std::shared_ptr<Arena> arena);
 
   Status MakeIndex(uint32_t row_bytes, size_t expected_rows);
+  Status IndexSlots(SlotNumber first, std::span<uint64_t> keys, size_t ways, Crew& crew);
   Status Fork(const Snapshot& base);
   Status ShortenTags();
 

@@ -15,24 +15,28 @@ Result<StagedTable> StagedTable::Create(PageHeap& heap, const ExpectedTable& exp
   return StagedTable(expected, std::move(block));
 }
 
-bool StagedTable::Add(const RecordBatch& batch) {
-  const size_t row_bytes = expected_.row_bytes;
-  if (batch.deletes() > 0 || batch.row_bytes != row_bytes || rows_ + batch.upserts() > expected_.most_rows) {
-    return false;
-  }
+std::byte* StagedTable::Claim(size_t rows) {
+  if (rows_ + rows > expected_.most_rows) return nullptr;
+  return block_.data() + std::exchange(rows_, rows_ + rows) * SlotBytes(expected_.row_bytes);
+}
+
+std::byte* StagedTable::ClaimFor(const RecordBatch& batch) {
+  return batch.deletes() == 0 && batch.row_bytes == expected_.row_bytes ? Claim(batch.upserts()) : nullptr;
+}
+
+void StagedTable::Fill(std::byte* slot, const RecordBatch& batch) {
+  const size_t row_bytes = batch.row_bytes;
   const size_t stride = SlotBytes(row_bytes);
-  std::byte* slot = block_.data() + rows_ * stride;
   for (size_t i = 0; i < batch.upserts(); ++i, slot += stride) {
     FillSlot(slot, Load<uint64_t>(batch.ids.data() + i * sizeof(uint64_t)),
              batch.rows.span().subspan(i * row_bytes, row_bytes));
   }
-  rows_ += batch.upserts();
-  return true;
 }
 
-Snapshot::Handle StagedTable::Finish(PageHeap& heap, const Digest& digest) && {
+Snapshot::Handle StagedTable::Finish(PageHeap& heap, const Digest& digest, Crew& crew) && {
   if (rows_ == 0 || rows_ < expected_.fewest_rows) return nullptr;
-  Result<SnapshotEditor> editor = SnapshotEditor::Adopt(heap, expected_.row_bytes, std::move(block_), rows_);
+  Result<SnapshotEditor> editor =
+      SnapshotEditor::Adopt(heap, expected_.row_bytes, std::move(block_), rows_, crew);
   if (!editor.ok() || editor->digest() != digest) return nullptr;
   return std::move(*editor).Finish();
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/crew.h"
 #include "model/records.h"
 #include "store/seal_spec.h"
 #include "store/snapshot.h"
@@ -20,12 +21,16 @@ class StagedTable {
   // Touches none of the memory: the rows fault it in as they come.
   static Result<StagedTable> Create(PageHeap& heap, const ExpectedTable& expected);
 
-  // Takes a valid batch. Refuses deletes, rows of another size, and more rows than expected.
-  bool Add(const RecordBatch& batch);
+  // Where to Fill in a valid batch. Null for deletes, rows of another size, and more rows than expected.
+  std::byte* ClaimFor(const RecordBatch& batch);
+  static void Fill(std::byte* slot, const RecordBatch& batch);
+
+  // The first of the next `rows` slots, which the caller fills. Null if that is more rows than expected.
+  std::byte* Claim(size_t rows);
 
   // The table of the rows that were added, whose sum is `digest`, or null. Refuses a repeated ID, a damaged
   // slot, and fewer rows than expected, which would waste the rest of the memory.
-  Snapshot::Handle Finish(PageHeap& heap, const Digest& digest) &&;
+  Snapshot::Handle Finish(PageHeap& heap, const Digest& digest, Crew& crew) &&;
 
   size_t rows() const { return rows_; }
   uint64_t memory_bytes() const { return block_.size(); }

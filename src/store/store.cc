@@ -115,7 +115,9 @@ class LocalStore final : public ShardStore {
  public:
   LocalStore(Env& env, const StoreOptions& options) : env_(env), options_(options) {}
 
-  Status Recover(Damage& damage);
+  Status Recover(std::span<const CopyKey> first);
+  Damage LoadRest() override;
+  void ShowRest() override { Publish(); }
 
   CopyHandle Find(const CopyKey& key) const override { return directory_.Find(key); }
   StoreUsage usage() const override {
@@ -201,6 +203,8 @@ class LocalStore final : public ShardStore {
   HeldCopies copies_;
   CopyDirectory directory_;  // The handles of `copies_`, for other threads.
   SetAside aside_{env_};     // No key is both here and in `copies_`.
+  CopyList unloaded_;        // These two are for LoadRest.
+  LoadedTables loaded_early_;
   std::map<DraftKey, OpenDraft> drafts_;
   std::optional<Restoration> restoration_;  // At most one of these two runs.
   std::optional<Sweep> sweep_;
@@ -226,7 +230,7 @@ class LocalStore final : public ShardStore {
   std::atomic<bool> check_due_ = false;
 };
 
-Status LocalStore::Recover(Damage& damage) {
+Status LocalStore::Recover(std::span<const CopyKey> first) {
   SHEAF_ASSIGN(const std::vector<std::string> names, env_.List());
   for (const std::string& name : names) {
     if (const auto number = ParseSegmentFileName(name)) segments_.insert(*number);
@@ -240,21 +244,22 @@ Status LocalStore::Recover(Damage& damage) {
   const bool unread = list.status().code() == Code::kIoError;
   if (list.status().code() == Code::kCorrupt || unread ||
       (absent && last_segment_number_ > aside_.last_unlisted_segment())) {
-    damage.findings.push_back(Cat("the list of copies is lost: ", list.status().message()));
+    unreported_.findings.push_back(Cat("the list of copies is lost: ", list.status().message()));
     SHEAF_TRY(aside_.AddList(++last_segment_number_, unread));
   } else if (absent) {
     // So that the segment of a first draft is not taken for that of a lost list.
     std::ignore = WriteList({});
   } else {
     SHEAF_TRY(list);
-    CopyList accepted;
     for (const CopyRecord& record : list->copies) {
       for (const SegmentRef& ref : SegmentsOf(record)) {
         last_segment_number_ = std::max(last_segment_number_, ref.number);
       }
-      aside_.IsRejected(record) ? aside_.Add(record) : accepted.copies.push_back(record);
+      aside_.IsRejected(record) ? aside_.Add(record) : unloaded_.copies.push_back(record);
     }
-    Load(accepted, damage);
+    heap_->set_limit_bytes(0);
+    loaded_early_ = LoadFirstCopies(env_, *heap_, options_.threads, unloaded_, first, copies_);
+    Publish();
   }
 
   for (const uint64_t number : segments_) {
@@ -269,14 +274,19 @@ Status LocalStore::Recover(Damage& damage) {
     list_stale_ = true;
     doubtful_segments_ = segments_;
   }
-  Tidy();
   return {};
+}
+
+Damage LocalStore::LoadRest() {
+  Load(std::exchange(unloaded_, {}), unreported_, std::exchange(loaded_early_, {}));
+  Tidy();
+  return std::exchange(unreported_, {});
 }
 
 // The limit holds only beside a draft, which may be fetching the same rows.
 void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared) {
   if (drafts_.empty()) heap_->set_limit_bytes(0);
-  LoadCopies(env_, *heap_, list, copies_, damage, std::move(spared));
+  LoadCopies(env_, *heap_, options_.threads, list, copies_, damage, std::move(spared));
   heap_->set_limit_bytes(options_.memory_limit_bytes);
   for (const CopyRecord& record : list.copies) {
     if (copies_.contains(record.key)) {
@@ -285,7 +295,6 @@ void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared)
       aside_.Add(record);
     }
   }
-  Publish();
 }
 
 Unserved LocalStore::ListUnserved() const {
@@ -317,6 +326,7 @@ std::vector<CopyHandle> LocalStore::Reload(std::span<const CopyKey> keys) {
   }
   Damage known_already;
   Load(list, known_already);
+  Publish();
   RecoverLostLists();
   Tidy();
   std::vector<CopyHandle> loaded;
@@ -391,7 +401,8 @@ Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes,
                               std::span<const ExpectedTable> expected) {
   auto draft = drafts_.find(key);
   const bool is_new = draft == drafts_.end();
-  if (is_new) draft = drafts_.emplace(key, OpenDraft{Draft(env_, NewSegmentNumber())}).first;
+  if (is_new)
+    draft = drafts_.emplace(key, OpenDraft{Draft(env_, NewSegmentNumber(), options_.threads)}).first;
   SHEAF_TRY(draft->second.records.failure());
   if (is_new) draft->second.index_copy_bytes = IndexBytesToCopy(copies_, expected);
   for (const ExpectedTable& table : expected) draft->second.tables.emplace(table.name, table);
@@ -480,7 +491,8 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
 
   CopyRecord record{.key = spec.key, .number = spec.number, .note = spec.note};
   std::vector<Snapshot::Handle> snapshots;
-  TableBuilder builder(env_, *heap_, /*cold=*/false);
+  SegmentShelf shelf(env_, /*cold=*/false);
+  TableBuilder builder(shelf, *heap_);
   const bool reuses_slots = draft != nullptr && drafts_.at(*spec.draft).reused_bytes > 0;
   for (const SealTable& table : spec.tables) {
     Result<SealedTable> sealed = SealOne(table, bases[base_of(table)], draft, reuses_slots, builder);
@@ -532,7 +544,8 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
   }
   const Digest tally = draft->UpsertsFor(table.name);
   if (std::optional<StagedTable> staged = draft->TakeStaged(table.name); staged && patched == nullptr) {
-    sealed.snapshot = std::move(*staged).Finish(*heap_, tally);
+    Crew crew(options_.threads);
+    sealed.snapshot = std::move(*staged).Finish(*heap_, tally, crew);
     if (sealed.snapshot != nullptr) return sealed;
   }
   const Snapshot::Handle host = reuses_slots ? Roomiest(copies_, table.name, table.row_bytes) : nullptr;
@@ -758,6 +771,7 @@ void LocalStore::ReloadFromDisk(const Scrubber::Findings& findings) {
     Publish();
     directory_.Reclaim();
     Load(list, unreported_, std::move(spared));
+    Publish();
   }
   Tidy();
 }
@@ -767,7 +781,7 @@ bool LocalStore::LoadBeside(const CopyList& list, LoadedTables spared) {
   HeldCopies next = copies_;
   for (const CopyRecord& record : list.copies) next.erase(record.key);
   Damage failures;
-  LoadCopies(env_, *heap_, list, next, failures, std::move(spared));
+  LoadCopies(env_, *heap_, options_.threads, list, next, failures, std::move(spared));
   if (!failures.lost.empty()) return false;
   copies_ = std::move(next);
   Publish();
@@ -881,10 +895,17 @@ void LocalStore::CountMemory() {
 
 }  // namespace
 
-Result<std::unique_ptr<ShardStore>> ShardStore::Open(Env& env, const StoreOptions& options, Damage* damage) {
+Result<std::unique_ptr<ShardStore>> ShardStore::OpenFirst(Env& env, const StoreOptions& options,
+                                                          std::span<const CopyKey> first) {
   auto store = std::make_unique<LocalStore>(env, options);
-  Damage found;
-  SHEAF_TRY(store->Recover(found));
+  SHEAF_TRY(store->Recover(first));
+  return {std::move(store)};
+}
+
+Result<std::unique_ptr<ShardStore>> ShardStore::Open(Env& env, const StoreOptions& options, Damage* damage) {
+  SHEAF_ASSIGN(std::unique_ptr<ShardStore> store, OpenFirst(env, options, {}));
+  Damage found = store->LoadRest();
+  store->ShowRest();
   if (damage != nullptr) *damage = std::move(found);
   return {std::move(store)};
 }

@@ -3,8 +3,9 @@
 //
 //   BeginDraft -> Append ... -> Seal (again, for another base) -> CloseDraft       Seal -> Find ... -> Drop
 //
-// The store owns no thread or clock. Find and usage may be called from any thread and never wait. All other
-// methods may block on the disk, and must be called by one thread at a time, away from the serving threads.
+// The store owns no clock, and no thread between calls. Find and usage may be called from any thread and
+// never wait. All other methods may block on the disk, and must be called by one thread at a time, away from
+// the serving threads.
 #pragma once
 
 #include <cstdint>
@@ -29,6 +30,7 @@ struct StoreOptions {
   uint64_t index_seed = RandomSeed();  // Whoever chooses IDs must not know it.
   // Called before a draft is refused memory, to release any handles of dropped copies that can be spared.
   std::function<void()> make_room = [] {};
+  size_t threads = 1;  // The most that one call may use for loading or indexing many rows.
 };
 
 struct StoreUsage {
@@ -72,6 +74,14 @@ class ShardStore {
   // with every segment. Fails, deleting nothing, if the folder cannot be read or has a newer format. The
   // memory limit does not apply to what is already on disk.
   static Result<std::unique_ptr<ShardStore>> Open(Env& env, const StoreOptions& options, Damage* damage);
+
+  // The same in steps, so that the copies `first` can be served sooner. Only Find and usage may be called
+  // before LoadRest, which returns all the damage. Find gives no other copy until ShowRest, which does not
+  // block.
+  static Result<std::unique_ptr<ShardStore>> OpenFirst(Env& env, const StoreOptions& options,
+                                                       std::span<const CopyKey> first);
+  virtual Damage LoadRest() = 0;
+  virtual void ShowRest() = 0;
 
   virtual ~ShardStore() = default;
 

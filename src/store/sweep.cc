@@ -57,57 +57,6 @@ size_t LayersToMerge(std::span<const Layer> layers) {
 
 }  // namespace
 
-// Open-addressed. It grows by itself.
-class Sweep::IdSet {
- public:
-  explicit IdSet(uint64_t seed) : seed_(seed) {}
-
-  void Reserve(size_t more) {
-    const size_t most = count_ + more;
-    if (most * 5 < places_.size() * 4) return;
-    count_ = 0;
-    const std::vector<uint64_t> old = std::exchange(places_, std::vector<uint64_t>(most * 3 / 2 + 1));
-    for (const uint64_t key : old) {
-      if (key != 0) InsertKey(key);
-    }
-  }
-
-  [[gnu::always_inline]] void Expect(uint64_t id) const { Prefetch(&places_[HomeOf(Mix(id ^ seed_))]); }
-
-  // Returns whether the ID is new. There is room for it.
-  bool Insert(uint64_t id) {
-    const uint64_t key = Mix(id ^ seed_);
-    return key != 0 ? InsertKey(key) : !std::exchange(has_zero_, true);
-  }
-
-  bool Contains(uint64_t id) const {
-    const uint64_t key = Mix(id ^ seed_);
-    return key != 0 ? places_[PlaceOf(key)] == key : has_zero_;
-  }
-
- private:
-  size_t HomeOf(uint64_t key) const {
-    return static_cast<size_t>(static_cast<__uint128_t>(key) * places_.size() >> 64);
-  }
-
-  size_t PlaceOf(uint64_t key) const {
-    size_t place = HomeOf(key);
-    while (places_[place] != 0 && places_[place] != key) place = place + 1 < places_.size() ? place + 1 : 0;
-    return place;
-  }
-
-  bool InsertKey(uint64_t key) {
-    if (std::exchange(places_[PlaceOf(key)], key) == key) return false;
-    ++count_;
-    return true;
-  }
-
-  uint64_t seed_;
-  std::vector<uint64_t> places_;
-  size_t count_ = 0;
-  bool has_zero_ = false;
-};
-
 Sweep::Plan Sweep::MakePlan(const HeldCopies& copies, const SweepGoal& goal) {
   const std::vector<TableState> states = FindStates(copies);
   std::map<Layer, size_t> users;
@@ -277,7 +226,7 @@ void Sweep::FindLive(const SegmentPart& part, size_t depth, std::span<const uint
   Survey& survey = surveys_.at(plan_.walks[at_.group].chain[depth]);
   const size_t upserts = part.chunks[at_.chunk].upserts;
   for (size_t i = 0; i < ids.size(); ++i) {
-    if (i + 2 * TableView::kLookAhead < ids.size()) seen_->Expect(ids[i + 2 * TableView::kLookAhead]);
+    if (i + IdSet::kLookAhead < ids.size()) seen_->Expect(ids[i + IdSet::kLookAhead]);
     const bool is_upsert = i < upserts;
     if (!seen_->Insert(ids[i]) || (!is_upsert && depth == 0) || survey.live[at_.record + i]) continue;
     survey.live[at_.record + i] = true;
@@ -290,10 +239,7 @@ void Sweep::FindLive(const SegmentPart& part, size_t depth, std::span<const uint
 void Sweep::FindIdleDeletes(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids) {
   const Plan::Walk& walk = plan_.walks[at_.group];
   const size_t upserts = part.chunks[at_.chunk].upserts;
-  for (size_t i = 0; i < upserts; ++i) {
-    if (i + 2 * TableView::kLookAhead < ids.size()) seen_->Expect(ids[i + 2 * TableView::kLookAhead]);
-    seen_->Insert(ids[i]);
-  }
+  seen_->InsertAll(ids.first(upserts));
   if (depth < walk.first) return;
   Survey& survey = surveys_.at(walk.chain[depth]);
   for (size_t i = upserts; i < ids.size(); ++i) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "store/compaction.h"
+#include "store/id_set.h"
 #include "store/table_states.h"
 
 namespace sheaf {
@@ -57,8 +58,6 @@ class Sweep final : public Compaction {
   uint64_t RoomFound() const;
 
  private:
-  class IdSet;
-
   struct Survey {
     std::vector<bool> live;  // For each record, in the order of the chunks.
     uint64_t live_bytes = 0;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <limits>
 
+#include "base/cpu_pace.h"
 #include "base/status.h"
 #include "store/snapshot_editor.h"
 
@@ -34,17 +35,11 @@ class Records {
   Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict, uint64_t seed)
       : tally_(tally), conflict_(conflict), seed_(seed) {}
 
-  Status AddLayer(const Layer& layer, SegmentReader& reader, uint32_t row_bytes) {
-    const auto part = reader.index().parts.find(layer.part);
-    if (part == reader.index().parts.end() || part->second.row_bytes != row_bytes) {
-      return Error(Code::kCorrupt, SegmentFileName(layer.segment.number), " lacks its part '", layer.part,
-                   "'");
-    }
-    for (const Chunk& chunk : part->second.chunks) {
-      runs_.push_back({&layer, &reader, &chunk, count_});
+  void AddLayer(const Layer& layer, const SegmentShelf::OpenLayer& opened) {
+    for (const Chunk& chunk : opened.part->chunks) {
+      runs_.push_back({&layer, opened.reader, &chunk, count_});
       count_ += chunk.ids();
     }
-    return {};
   }
 
   Status ReadIds() {
@@ -63,6 +58,7 @@ class Records {
     size_t layer_start = 0;
     for (const Run& run : runs_) {
       if (std::exchange(layer, run.layer) != run.layer) layer_start = run.first;
+      PaceBackgroundWork();
       SHEAF_TRY(DecideRun(run, layer_start));
     }
     ids_ = std::vector<uint64_t>();
@@ -73,7 +69,7 @@ class Records {
   // These two are for after Decide.
   size_t upserts() const { return std::ranges::count(fates_, Fate::kUpsert); }
 
-  Status ApplyTo(SnapshotEditor& editor) {
+  Status ApplyTo(SnapshotEditor& editor, std::vector<std::byte>& room) {
     if (tally_) editor.digest() += *tally_;
     std::vector<uint64_t> ids;
     for (const Run& run : runs_) {
@@ -82,7 +78,7 @@ class Records {
         editor.view().LookAhead(ids, i);
         if (fates_[run.first + i] == Fate::kDelete) SHEAF_TRY(editor.Erase(ids[i]));
       }
-      SHEAF_TRY(PutRows(run, ids, editor));
+      SHEAF_TRY(PutRows(run, ids, editor, room));
     }
     return {};
   }
@@ -95,9 +91,10 @@ class Records {
     return run.reader->ReadIds(*run.chunk, ids.data());
   }
 
-  Status PutRows(const Run& run, std::span<const uint64_t> ids, SnapshotEditor& editor) {
+  Status PutRows(const Run& run, std::span<const uint64_t> ids, SnapshotEditor& editor,
+                 std::vector<std::byte>& room) {
     const uint32_t row_bytes = editor.view().row_bytes;
-    SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, row_bytes));
+    SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, row_bytes, room));
     for (size_t i = 0; i < run.chunk->upserts; ++i, row += row_bytes) {
       editor.view().LookAhead(ids, i);
       const Fate fate = fates_[run.first + i];
@@ -175,33 +172,20 @@ class Records {
 
 }  // namespace
 
-TableBuilder::~TableBuilder() {
-  for (auto& [ref, reader] : readers_) reader.file().DropCache();
-}
-
-Result<SegmentReader*> TableBuilder::Reader(const SegmentRef& ref) {
-  auto found = readers_.find(ref);
-  if (found == readers_.end()) {
-    SHEAF_ASSIGN(SegmentReader reader, SegmentReader::Open(env_, ref));
-    if (cold_) reader.file().Preload(0, ref.file_bytes);
-    found = readers_.emplace(ref, std::move(reader)).first;
-  }
-  return &found->second;
-}
-
 Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot* base,
                                              std::span<const Layer> layers,
                                              const std::optional<Digest>& tally, const Snapshot* host) {
   Records records(tally, conflict_, heap_.index_seed());
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
-    SHEAF_ASSIGN(SegmentReader * reader, Reader(layer->segment));
-    SHEAF_TRY(records.AddLayer(*layer, *reader, row_bytes));
+    SHEAF_ASSIGN(const SegmentShelf::OpenLayer opened, shelf_.Open(*layer, row_bytes));
+    shelf_.Expect(opened);
+    records.AddLayer(*layer, opened);
   }
   SHEAF_TRY(records.ReadIds());
   SHEAF_TRY(records.Decide());
   upserts_ = records.upserts();
   SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, upserts_, host));
-  SHEAF_TRY(records.ApplyTo(editor));
+  SHEAF_TRY(records.ApplyTo(editor, room_));
   return std::move(editor).Finish();
 }
 

@@ -2,24 +2,19 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <span>
 
 #include "store/copy_list.h"
 #include "store/seal_spec.h"
+#include "store/segment_shelf.h"
 #include "store/snapshot.h"
 
 namespace sheaf {
 
-// Keeps the segments that it reads open, and drops them from the page cache when it is destroyed.
 class TableBuilder {
  public:
-  // With `cold`, each segment is read ahead as a whole when it is first needed.
-  TableBuilder(Env& env, PageHeap& heap, bool cold) : env_(env), heap_(heap), cold_(cold) {}
-  TableBuilder(const TableBuilder&) = delete;
-  TableBuilder& operator=(const TableBuilder&) = delete;
-  ~TableBuilder();
+  TableBuilder(SegmentShelf& shelf, PageHeap& heap) : shelf_(shelf), heap_(heap) {}
 
   // Applies `layers`, oldest first, to `base` or to an empty table. The result shares the arena of `base`,
   // or else that of any `host`.
@@ -33,12 +28,9 @@ class TableBuilder {
   uint64_t upserts() const { return upserts_; }
 
  private:
-  Result<SegmentReader*> Reader(const SegmentRef& ref);
-
-  Env& env_;
+  SegmentShelf& shelf_;
   PageHeap& heap_;
-  bool cold_;
-  std::map<SegmentRef, SegmentReader> readers_;
+  std::vector<std::byte> room_;  // For one chunk's rows.
   std::optional<Conflict> conflict_;
   uint64_t upserts_ = 0;
 };

@@ -1,0 +1,74 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "store/test_util.h"
+
+namespace sheaf::store_test {
+namespace {
+
+constexpr size_t kRows = 70'000;
+constexpr uint32_t kRowBytes = 256;
+
+Change Delta(uint64_t seed) {
+  Change change = Fill(TableAction::kPatch, seed, 500, kRowBytes, 10, 150);  // The last IDs are new.
+  change.deletes = {seed, 5'000'000};
+  return change;
+}
+
+// Only the last of three versions is left, so its table is loaded from three layers at once.
+TEST(Loader, SharesOneLargeTableAmongThreads) {
+  Node node({.threads = 4});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  Node fetched({.threads = 4});
+  ASSERT_OK(Fetch(node, fetched, 1, 0, 100'000));
+  for (const uint64_t version : {2, 3}) {
+    ASSERT_OK(fetched.Publish(version, version - 1, {{"t", Delta(version)}}));
+    fetched.Drop(version - 1);
+  }
+  std::atomic<int> reads = 0;
+  fetched.env.on_read = [&] { ++reads; };
+  EXPECT_THAT(fetched.Restart().findings, testing::IsEmpty());
+  EXPECT_TRUE(fetched.ServesAll());
+  EXPECT_LT(reads, 40);  // for 185 chunks
+}
+
+TEST(Loader, TakesALargeTableWithRepeatedRowsAndNoticesDamageInIt) {
+  Node node;
+  const Changes changes = {{"t", Fill(TableAction::kReplace, 1, 5000, kRowBytes)}};
+  const std::vector<RecordBatch> twice(2, Batch("t", changes.at("t")));
+  node.models[1] = Apply({}, changes);
+  ASSERT_OK(node.store->BeginDraft(Key(1), 0));
+  ASSERT_OK(node.store->Append(Key(1), "w", 0, twice));
+  ASSERT_OK(
+      node.store->Seal({Key(1), 1, {}, Key(1), SealTables(node.models[1], changes), {Tally("w", twice)}}));
+  EXPECT_THAT(node.Restart().findings, testing::IsEmpty());
+  EXPECT_TRUE(node.ServesAll());
+  node.env.Corrupt("segment-1", 1'000'000);
+  EXPECT_THAT(node.Restart().lost, testing::ElementsAre(Key(1)));
+}
+
+TEST(Loader, ServesTheFirstCopyBeforeItReadsAnUnrelatedOne) {
+  Node node;
+  for (const uint64_t version : {1, 2})
+    ASSERT_OK(node.Publish(version, 0, {{"t", Fill(TableAction::kReplace, version, 1000, kRowBytes)}}));
+  ASSERT_OK(node.Publish(3, 2, {{"t", Delta(3)}}));
+  node.Restart();
+  const uint64_t memory_bytes = node.store->usage().memory_bytes;
+  node.store.reset();
+
+  node.env.FailReadsOf("segment-1", true);
+  node.store = *ShardStore::OpenFirst(node.env, node.options, std::array{Key(3)});
+  EXPECT_TRUE(Matches(node.store->Find(Key(3)), node.models[3]));
+  node.env.FailReadsOf("segment-1", false);
+  node.env.FailReadsOf("segment-2", true);  // It is not read twice.
+  EXPECT_THAT(node.store->LoadRest().findings, testing::IsEmpty());
+  EXPECT_EQ(node.store->Find(Key(1)), nullptr);
+  node.store->ShowRest();
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_EQ(node.store->usage().memory_bytes, memory_bytes);
+}
+
+}  // namespace
+}  // namespace sheaf::store_test
