@@ -15,7 +15,10 @@ constexpr Duration kFindTimeout = 2s;
 // A peer that lacks the copy may be sealing it, so it is asked again, after this long and then twice as long.
 constexpr Duration kFirstFindPause = 50ms;
 constexpr uint32_t kFindAttempts = 4;
-constexpr Duration kFirstChunkTimeout = 2s;
+constexpr size_t kMostPiecesHeld = 24;
+// Time that was lost, as by a late timer, is made up for up to this much.
+constexpr Duration kPaceSlack = 50ms;
+constexpr Duration kReviewInterval = 100ms;
 // While a peer says that it has the copy. It may be sorting a large table's IDs on a busy core.
 constexpr uint32_t kMostChunkFailures = 10;
 constexpr Duration kReminderInterval = kKeepCopiesFor / 5;
@@ -116,9 +119,19 @@ bool CopyFetch::BuildsOn(const CopyKey& key) const {
   return transferring_ && (spec_.base == key || std::ranges::any_of(spec_.tables, is_lent));
 }
 
-ScanCopy& CopyFetch::ScanOn(const Uid& base) {
-  if (const auto scan = std::ranges::find(scans_, base, &ScanCopy::base); scan != scans_.end()) return *scan;
-  return scans_.emplace_back(ScanCopy{.key = key_, .base = base, .max_bytes = context_.options.scan_bytes});
+void CopyFetch::AddScan(const CopyTable& table, const CopyHandle& base) {
+  const uint32_t max_bytes = context_.options.scan_bytes;
+  TableScan scan{.first = {.key = key_, .tables = {table.name}, .max_bytes = max_bytes, .in_any_order = true},
+                 .step = ScanCursor::StepFor(max_bytes, table.row_bytes)};
+  const CopyTable* old = FindTable(base, table.name);
+  scan.first.cursor.content = ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest : Digest());
+  if (old != nullptr) {
+    scan.first.base = base->key().version;
+    scan.first.patched = {table.name};
+  } else {
+    scan.pieces = std::max<uint64_t>((table.digest.rows + scan.step - 1) / scan.step, 1);
+  }
+  scans_.push_back(std::move(scan));
 }
 
 std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
@@ -138,13 +151,11 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
     } else if (FindTable(similar, table.name) != nullptr) {
       action = TableAction::kPatch;
       if (base == nullptr || similar->key() != base->key()) lender = similar->key();
-      ScanCopy& scan = ScanOn(similar->key().version);
-      scan.tables.push_back(table.name);
-      scan.patched.push_back(table.name);
+      AddScan(table, similar);
       changed.push_back(
           {.name = table.name, .row_bytes = table.row_bytes, .patched = true, .base = similar->key()});
     } else {
-      ScanOn(offer.base).tables.push_back(table.name);
+      AddScan(table, nullptr);
       changed.push_back({table.name, table.row_bytes, table.digest.rows, table.digest.rows});
       whole_bytes_ += BytesOf(table.digest, table.row_bytes);
     }
@@ -163,6 +174,9 @@ void CopyFetch::BeginTransfer(const CopyOffer& offer) {
   transferring_ = true;
   began_at_ = context_.host.Now();
   std::vector<ExpectedTable> changed = PlanTransfer(offer);
+  std::vector<std::optional<uint64_t>> pieces;
+  std::ranges::transform(scans_, std::back_inserter(pieces), &TableScan::pieces);
+  schedule_.emplace(pieces, request_.peers.size(), peer_);
   RemindPeers();
   if (scans_.empty()) {
     spec_.draft.reset();
@@ -177,20 +191,31 @@ void CopyFetch::BeginTransfer(const CopyOffer& offer) {
         return store.BeginDraft(draft, memory_bytes, changed);
       },
       [self = shared_from_this()](const Status& status) {
-        status.ok() ? self->RequestChunk() : self->Finish(status);
+        self->next_request_at_ = self->context_.host.Now();
+        status.ok() ? self->Advance() : self->Finish(status);
       });
 }
 
 void CopyFetch::RemindPeers() {
   if (finished_) return;
-  if (cancelled_ && resting_) return Finish(Cancelled());
   KeepCopies keep{{key_}};
-  for (const ScanCopy& scan : scans_) {
-    if (!scan.patched.empty()) keep.keys.push_back({scan.base, key_.shard});
+  for (const TableScan& scan : scans_) {
+    const CopyKey base{scan.first.base, key_.shard};
+    if (!base.version.empty() && std::ranges::count(keep.keys, base) == 0) keep.keys.push_back(base);
   }
   const std::optional<Uid> successor = events_.successor();
   const auto self = shared_from_this();
-  for (const std::string& peer : request_.peers) {
+  for (size_t number = 0; number < request_.peers.size(); ++number) {
+    const std::string& peer = request_.peers[number];
+    if (!scans_.empty() && !schedule_->IsAdmitted(number)) {
+      context_.host.CallMessage<CopyOffer>(peer, kFindCopy, FindCopy{key_}, kFindTimeout,
+                                           [self, number](const Result<CopyOffer>& offer) {
+                                             if (!offer.ok() || offer->tables != self->best_offer_->tables)
+                                               return;
+                                             self->schedule_->Admit(number);
+                                             self->Advance();
+                                           });
+    }
     context_.host.CallMessage<Empty>(peer, kKeepCopies, keep, kFindTimeout,
                                      [self](const Result<Empty>& kept) {
                                        if (kept.ok())
@@ -221,50 +246,97 @@ bool CopyFetch::Outlasts(Duration time) const {
          (context_.host.Now() - began_at_ > time || context_.options.BulkTime(BytesToCome()) > time);
 }
 
-void CopyFetch::RequestChunk() {
-  resting_ = false;
-  if (finished_) return;
+// Does whatever is due between the draft's opening and its seal.
+void CopyFetch::Advance() {
+  if (finished_ || next_request_at_ == kNever) return;
   if (cancelled_) return Finish(Cancelled());
-  context_.host.CallMessage<ScanChunk>(
-      request_.peers[peer_], kScanCopy, scans_.back(), kFirstChunkTimeout * (1 + failures_),
-      [self = shared_from_this(), asked_at = context_.host.Now()](Result<ScanChunk> chunk) {
-        self->OnChunk(asked_at, std::move(chunk));
-      });
+  if (!storing_ && !arrived_.empty()) StoreArrived();
+  if (schedule_->complete()) return storing_ ? void() : Seal();
+  const Time now = context_.host.Now();
+  next_request_at_ = std::max(next_request_at_, now - kPaceSlack);
+  while (now >= next_request_at_ && pieces_held_ < kMostPiecesHeld) {
+    const std::optional<FetchSchedule::Request> request = schedule_->Next(now);
+    if (!request) break;
+    Send(*request);
+  }
+  AdvanceAt(next_request_at_ > now ? std::min(next_request_at_, now + kReminderInterval)
+                                   : now + kReviewInterval);
 }
 
-void CopyFetch::OnChunk(Time asked_at, Result<ScanChunk> chunk) {
+void CopyFetch::AdvanceAt(Time when) {
+  if (when >= advances_at_) return;
+  advances_at_ = when;
+  context_.host.After(std::max(when - context_.host.Now(), Duration()), [self = shared_from_this(), when] {
+    if (self->advances_at_ != when) return;
+    self->advances_at_ = kNever;
+    self->Advance();
+  });
+}
+
+// A request counts against the pace as a whole piece until its reply has come.
+void CopyFetch::Send(const FetchSchedule::Request& request) {
+  ScanCopy message = scans_[request.table].first;
+  message.cursor.position = request.piece * scans_[request.table].step;
+  ++pieces_held_;
+  next_request_at_ += context_.options.BulkTime(message.max_bytes);
+  context_.host.CallMessage<ScanChunk>(request_.peers[request.peer], kScanCopy, message, request.timeout,
+                                       [self = shared_from_this(), request](Result<ScanChunk> chunk) {
+                                         self->OnChunk(request, std::move(chunk));
+                                       });
+}
+
+void CopyFetch::OnChunk(const FetchSchedule::Request& request, Result<ScanChunk> chunk) {
+  if (finished_ || schedule_->complete()) return;
+  const Time now = context_.host.Now();
+  --pieces_held_;
+  next_request_at_ -= context_.options.BulkTime(context_.options.scan_bytes);
   if (!chunk.ok()) {
-    const bool kept = context_.host.Now() < kept_until_;
-    if (++failures_ > request_.peers.size() + (kept ? kMostChunkFailures : 0))
-      return Finish(chunk.status().Within(request_.peers[peer_]));
-    peer_ = (peer_ + 1) % request_.peers.size();
-    return RequestChunk();
+    schedule_->OnFailure(request, now);
+    if (schedule_->failures() > 1 + (now < kept_until_ ? kMostChunkFailures : 0))
+      return Finish(chunk.status().Within(request_.peers[request.peer]));
+    return Advance();
   }
-  failures_ = 0;
-  scans_.back().cursor = chunk->next;
-  if (chunk->done) scans_.pop_back();
   uint64_t bytes = 0;
   for (const RecordBatch& batch : chunk->batches) bytes += SizeOf(batch);
-  ShardMetrics::Get().repair_bytes.Add(bytes);
-  const Time next_at = asked_at + context_.options.BulkTime(bytes);
-  fetched_bytes_ += bytes;
-  const bool last = scans_.empty();
+  next_request_at_ += context_.options.BulkTime(bytes);
+  // Asked past the end, a peer of level 3 begins again.
+  const bool is_past_end =
+      !chunk->done && chunk->next.position != (request.piece + 1) * scans_[request.table].step;
+  if (!schedule_->OnReply(request, chunk->done || is_past_end, now)) return Advance();
+  if (!is_past_end) {
+    ShardMetrics::Get().repair_bytes.Add(bytes);
+    fetched_bytes_ += bytes;
+    pieces_held_ += chunk->batches.size();
+    std::ranges::move(chunk->batches, std::back_inserter(arrived_));
+  }
+  if (schedule_->IsComplete(request.table) && (request.piece > 0 || !chunk->done)) EndScan(request.table);
+  Advance();
+}
 
+void CopyFetch::EndScan(size_t table) {
+  const ScanCopy& first = scans_[table].first;
+  const Bytes message = Encode(ScanCopy{.key = key_, .cursor = first.cursor, .ended = first.tables.front()});
+  for (const size_t peer : schedule_->PeersAskedFor(table))
+    context_.host.Call(request_.peers[peer], kScanCopy, message, kKeepCopiesFor, [](const Result<Bytes>&) {});
+}
+
+void CopyFetch::StoreArrived() {
+  storing_ = true;
+  const size_t pieces = arrived_.size();
   context_.host.Compute(
       Lane::kStore,
-      [&store = store_, draft = draft_, sequence = chunks_++, batches = std::move(chunk->batches)] {
+      [&store = store_, draft = draft_, sequence = appends_++, batches = std::exchange(arrived_, {})] {
         return store.Append(draft, kWriter, sequence, batches);
       },
-      [self = shared_from_this(), next_at, last](const Status& status) {
-        if (!status.ok()) return self->Finish(status);
-        if (last) return self->Seal();
-        self->resting_ = true;
-        NodeHost& host = self->context_.host;
-        host.After(std::max(next_at - host.Now(), Duration()), [self] { self->RequestChunk(); });
+      [self = shared_from_this(), pieces](const Status& status) {
+        self->storing_ = false;
+        self->pieces_held_ -= pieces;
+        if (!self->finished_) status.ok() ? self->Advance() : self->Finish(status);
       });
 }
 
 void CopyFetch::Seal() {
+  next_request_at_ = kNever;
   if (cancelled_) return Finish(Cancelled());
   context_.host.Compute(
       Lane::kStore, [&store = store_, spec = spec_] { return store.Seal(spec); },
@@ -273,7 +345,11 @@ void CopyFetch::Seal() {
 
 void CopyFetch::Finish(const Result<CopyHandle>& result) {
   finished_ = true;
+  arrived_.clear();
   if (std::exchange(transferring_, false)) {
+    for (size_t table = 0; table < scans_.size(); ++table) {
+      if (!schedule_->IsComplete(table)) EndScan(table);
+    }
     context_.host.Run(Lane::kStore, [&store = store_, draft = draft_] { store.CloseDraft(draft); }, [] {});
   }
   if (result.ok()) ShardMetrics::Get().repairs.Add();

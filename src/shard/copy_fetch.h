@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "shard/fetch_schedule.h"
 #include "shard/node_context.h"
 #include "shard/peer_messages.h"
 #include "store/store.h"
@@ -26,7 +27,7 @@ struct FetchRequest {
 // The search asks every peer for a while. It takes the first offer from one that holds all the bases, or once
 // each has been tried, that of the one that holds most: what comes whole shares no memory with a base.
 // The transfer moves rows, not files, and of each table only those that differ from a version that both sides
-// hold; if the peer fails, it goes on with the next.
+// hold. It uses every peer with the same offer, as a FetchSchedule says.
 // The rows enter an ordinary draft, so nothing is served or counts as durable until the seal has matched
 // every table with its digest.
 //
@@ -60,19 +61,29 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   bool Outlasts(Duration time) const;
 
  private:
+  struct TableScan {
+    ScanCopy first;
+    uint64_t step = 0;               // positions in a piece
+    std::optional<uint64_t> pieces;  // unknown for a difference
+  };
+
   void Ask(size_t peer, uint32_t attempt);
   void OnAnswer(size_t peer, uint32_t attempt, const Result<CopyOffer>& offer);
   Status Check(const CopyOffer& offer) const;
   std::optional<CopyKey> FindLender(const CopyTable& table) const;
-  ScanCopy& ScanOn(const Uid& base);
+  void AddScan(const CopyTable& table, const CopyHandle& base);
   // Fills in scans_ and spec_, and returns the tables that will come whole.
   std::vector<ExpectedTable> PlanTransfer(const CopyOffer& offer);
   void BeginTransfer(const CopyOffer& offer);
   void RemindPeers();
   void WeighAgainst(const CopyOffer& successor);
   uint64_t BytesToCome() const;
-  void RequestChunk();
-  void OnChunk(Time asked_at, Result<ScanChunk> chunk);
+  void Advance();
+  void AdvanceAt(Time when);
+  void Send(const FetchSchedule::Request& request);
+  void OnChunk(const FetchSchedule::Request& request, Result<ScanChunk> chunk);
+  void EndScan(size_t table);
+  void StoreArrived();
   void Seal();
   void Finish(const Result<CopyHandle>& result);
 
@@ -85,20 +96,24 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
 
   bool cancelled_ = false;
   bool transferring_ = false;
-  bool resting_ = false;  // between chunks
+  bool storing_ = false;  // the store is working for it
   bool finished_ = false;
   size_t peers_searching_ = 0;
   size_t peers_tried_ = 0;  // that have answered or timed out once
   std::optional<CopyOffer> best_offer_;
 
-  size_t peer_ = 0;
-  uint32_t failures_ = 0;  // of chunks, in a row
-  uint64_t chunks_ = 0;
+  size_t peer_ = 0;  // of that offer
+  std::optional<FetchSchedule> schedule_;
+  std::vector<RecordBatch> arrived_;
+  size_t pieces_held_ = 0;  // asked for, and not yet stored
+  uint64_t appends_ = 0;
+  Time next_request_at_ = kNever;  // by the pace; never before the draft is open, or once it is being sealed
+  Time advances_at_ = kNever;
   uint64_t whole_bytes_ = 0;  // of the tables that come whole
   uint64_t fetched_bytes_ = 0;
   Time began_at_;
-  Time kept_until_;              // by the last peer that promised to
-  std::vector<ScanCopy> scans_;  // still to finish, one for each base; the last is under way
+  Time kept_until_;  // by the last peer that promised to
+  std::vector<TableScan> scans_;
   SealSpec spec_;
 };
 

@@ -84,6 +84,7 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
 
 Result<ScanChunk> CopySource::Scan(const ShardStore& store, const ScanCopy& request) const {
   SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
+  if (!request.ended.empty()) copy->Select({&request.ended, 1}).EndScan(request.cursor);
   const Copy wanted = copy->Select(request.tables);
   const size_t max_bytes = std::clamp(request.max_bytes, uint32_t{1}, kMaxScanBytes);
   std::optional<Copy> patched;
@@ -91,7 +92,9 @@ Result<ScanChunk> CopySource::Scan(const ShardStore& store, const ScanCopy& requ
     SHEAF_ASSIGN(const CopyHandle base, Find(store, {request.base, request.key.shard}));
     patched.emplace(base->Select(request.patched));
   }
-  ScanChunk chunk = wanted.Scan(request.cursor, max_bytes, patched ? &*patched : nullptr);
+  const Copy* const base = patched ? &*patched : nullptr;
+  ScanChunk chunk = request.in_any_order ? wanted.ScanPiece(request.cursor, max_bytes, base)
+                                         : wanted.Scan(request.cursor, max_bytes, base);
   if (chunk.damaged && patched) std::ignore = reads_.NoteDamaged(patched->key());
   if (chunk.damaged) return reads_.NoteDamaged(copy->key());
   return chunk;

@@ -72,7 +72,11 @@ struct ScanCopy {
   std::vector<std::string> patched;  // those of `tables` to send as their differences from the base
   ScanCursor cursor;
   uint32_t max_bytes = 0;
-  SHEAF_FIELDS(key, tables, base, patched, cursor, max_bytes)
+  // Chunks are asked for in any order, so the last does not end the scan. A request with no `tables` does,
+  // which names the table as `ended` and has its cursor.
+  bool in_any_order = false;
+  std::string ended;
+  SHEAF_FIELDS(key, tables, base, patched, cursor, max_bytes, in_any_order, ended)
 };
 
 struct UploadProgress {
