@@ -5,6 +5,7 @@
 #include "shard/catch_up.h"
 #include "shard/copy_keeper.h"
 #include "shard/rebalancer.h"
+#include "shard/store_values.h"
 #include "shard/upkeep.h"
 
 namespace sheaf {
@@ -16,20 +17,12 @@ constexpr Duration kLoadRetryPause = 1s;
 // For a record that cannot be read, on a disk that otherwise works.
 constexpr Duration kUnreadPatience = 10s;
 
-struct LoadedStore {
-  std::unique_ptr<ShardStore> store;
-  std::vector<CopyKey> copies;
-  Damage damage;
-};
-
-Result<LoadedStore> LoadStore(Env& env, const NodeOptions& options, CopySource& source) {
-  LoadedStore loaded;
-  SHEAF_ASSIGN(loaded.store, ShardStore::Open(env,
-                                              {options.memory_limit_bytes, options.index_seed,
-                                               [&source] { source.Release(kNever); }},
-                                              &loaded.damage));
-  loaded.copies = loaded.store->List();
-  return loaded;
+std::vector<CopyKey> CurrentCopies(const Catalog& catalog, std::string_view node) {
+  std::vector<CopyKey> keys;
+  for (const Duty& duty : ListDuties(catalog, node)) {
+    if (duty.draft == nullptr && catalog.IsCurrent(*duty.record)) keys.push_back(duty.key);
+  }
+  return keys;
 }
 
 const DraftOutcome* LastDisagreement(const Catalog& catalog) {
@@ -260,23 +253,56 @@ void NodeAgent::LoadWhenDue() {
 }
 
 void NodeAgent::Load() {
+  const StoreOptions options{.memory_limit_bytes = context_.options.memory_limit_bytes,
+                             .index_seed = context_.options.index_seed,
+                             .make_room = [&source = source_] { source.Release(kNever); },
+                             .threads = context_.options.loading_threads};
   context_.host.Compute(
       Lane::kStore,
-      [&env = env_, &options = context_.options, &source = source_] {
-        return LoadStore(env, options, source);
+      [&env = env_, options, first = CurrentCopies(catalogs_.known(), context_.name())] {
+        return ShardStore::OpenFirst(env, options, first);
       },
-      [this](Result<LoadedStore> loaded) {
+      [this](Result<std::unique_ptr<ShardStore>> loaded) {
         if (!loaded.ok()) {
           const Status failure = loaded.status().Within("cannot load the data folder");
           if (!MayReadLater(failure)) return context_.host.Halt(failure);
           if (std::exchange(load_failure_, failure).ok()) context_.host.Warn(failure.message());
           return context_.host.After(kLoadRetryPause, [this] { Load(); });
         }
-        context_.host.Note(Cat("loaded ", loaded->copies.size(), " copies"));
-        holdings_ = std::make_unique<Holdings>(*this, std::move(loaded->store), loaded->copies);
+        load_failure_ = {};
+        half_loaded_ = *std::move(loaded);
+        Reconcile();
+        LoadRest();
+      });
+}
+
+// Only readers gain by it. To the leader and to peers the node is still loading.
+void NodeAgent::ServeWhileLoading() {
+  const Catalog& catalog = catalogs_.known();
+  const auto is_wrong = [&](const Duty& duty) {
+    const CopyHandle copy = half_loaded_->Find(duty.key);
+    return copy != nullptr && duty.checksum() && duty.checksum() != ShardChecksum(DigestsOf(copy->tables()));
+  };
+  const auto is_loaded = [&](const CopyKey& key) { return half_loaded_->Find(key) != nullptr; };
+  const bool serves = std::ranges::none_of(ListDuties(catalog, context_.name()), is_wrong);
+  read_path_.misses().Learn(catalog, [](const Uid&) { return true; }, {});
+  read_path_.Serve(serves ? half_loaded_.get() : nullptr);
+  serves_while_loading_ = serves && std::ranges::all_of(CurrentCopies(catalog, context_.name()), is_loaded);
+}
+
+void NodeAgent::LoadRest() {
+  context_.host.Compute(
+      Lane::kStore, [&store = *half_loaded_] { return store.LoadRest(); },
+      [this](const Damage& damage) {
+        // Reconcile compares the other copies with the catalog before readers can find them.
+        const std::vector<CopyKey> copies = half_loaded_->List();
+        context_.host.Note(Cat("loaded ", copies.size(), " copies"));
+        read_path_.Serve(nullptr);
+        half_loaded_->ShowRest();
+        holdings_ = std::make_unique<Holdings>(*this, std::move(half_loaded_), copies);
         if (const DraftOutcome* last = LastDisagreement(catalogs_.known()))
           holdings_->checked_after = last->draft;
-        OnDamage(loaded->damage);
+        OnDamage(damage);
         Reconcile();
         holdings_->upkeep.Start();
       });
@@ -330,6 +356,7 @@ void NodeAgent::OnDamage(const Damage& damage) {
 
 void NodeAgent::Reconcile() {
   link_.Nudge();
+  if (half_loaded_ != nullptr && !catalogs_.foreign()) ServeWhileLoading();
   if (holdings_ == nullptr || catalogs_.foreign()) return Declare();
   Holdings& holdings = *holdings_;
   // Deletions go first, so that a new draft finds their memory free.
@@ -452,6 +479,7 @@ Status NodeAgent::CheckReturned() const {
 
 // As far as the node knows what that is.
 bool NodeAgent::HoldsCurrent() const {
+  if (holdings_ == nullptr) return serves_while_loading_ && MayShowView().ok();
   return KnowsItsDuties().ok() && holdings_->copies.Summarize().holds_current;
 }
 

@@ -65,6 +65,8 @@ class NodeAgent {
   void GuardDisk();
   void LoadWhenDue();
   void Load();
+  void LoadRest();
+  void ServeWhileLoading();
   void TendUnreadRecords();
   Status DiskRefusal() const;
   NodeCopies Confirm(NodeCopies asked) const;
@@ -114,7 +116,9 @@ class NodeAgent {
   bool was_vouched_ = false;
   bool load_begun_ = false;
   Status load_failure_;
-  std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
+  std::unique_ptr<ShardStore> half_loaded_;  // it has the current versions, and is loading the others
+  bool serves_while_loading_ = false;        // every current version that it should
+  std::unique_ptr<Holdings> holdings_;       // null until the store is loaded
 };
 
 }  // namespace sheaf

@@ -28,6 +28,7 @@ struct NodeOptions {
   uint64_t repair_bytes_per_s = uint64_t{200} << 20;  // for each copy that is fetched, or sent in a rebalance
   uint32_t scan_bytes = uint32_t{1} << 20;            // one step of a repair or a rebalance
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
+  size_t loading_threads = 1;
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
   std::function<Vitals(const Catalog& known)> vitals = [](const Catalog&) { return Vitals(); };
   std::function<bool()> misses_are_faults = [] { return false; };  // as AddressGuard says

@@ -16,6 +16,7 @@ namespace sheaf {
 namespace {
 
 constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
+constexpr int kMostLoadingThreads = 16;
 constexpr int64_t kMaxReplica = 255;
 constexpr int64_t kLeastRepairBytesPerS = 1024;
 constexpr std::chrono::seconds kLongestScrubInterval = std::chrono::days(365);
@@ -40,6 +41,8 @@ NodeOptions ReadOptions(const ConfigFile& file, const NodeConfig& node) {
                    kLeastRepairBytesPerS, kLargest);
   options.scrub_interval = std::chrono::seconds(
       file.Integer("scrub_interval_s", options.scrub_interval / 1s, 1, kLongestScrubInterval.count()));
+  // Some of them always wait for the disk.
+  options.loading_threads = std::min(AllowedCpuCount() + 2, kMostLoadingThreads);
   return options;
 }
 

@@ -1,0 +1,25 @@
+#include "base/cpu_pace.h"
+
+#include <gtest/gtest.h>
+
+namespace sheaf {
+namespace {
+
+// How many steps of 1 ms get done in 10 s under a quota of half a processor, beside serving that takes so
+// much.
+int StepsBeside(int serving_percent) {
+  CpuPace pace;
+  int steps = 0;
+  for (Duration passed = 1ms; passed < 10s; passed += 1ms)
+    passed += pace.RestAfter({++steps * 1ms + passed * serving_percent / 100, 1ms}, 0.5, Time(passed));
+  return steps;
+}
+
+TEST(CpuPace, GivesBackgroundWorkWhatServingLeavesButNeverNothing) {
+  EXPECT_NEAR(StepsBeside(0), 3500, 50);
+  EXPECT_NEAR(StepsBeside(20), 1500, 50);
+  EXPECT_NEAR(StepsBeside(45), 250, 20);
+}
+
+}  // namespace
+}  // namespace sheaf
