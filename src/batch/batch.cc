@@ -74,6 +74,7 @@ Status Batch::Add(const PendingLookup& lookup) {
   if (const size_t most = named ? kMaxAnswerBytes : kMaxCallRowBytes; row_bytes > most) {
     return Error(Code::kTooLarge, "an answer has at most ", most, " bytes of rows, not ", row_bytes);
   }
+  if (lookup.memory != nullptr) SHEAF_TRY(lookup.memory->Reserve(row_bytes));
 
   if (members_.empty()) {
     pieces_.reserve(features);

@@ -36,6 +36,17 @@ struct Schema {
 };
 using SchemaPtr = std::shared_ptr<const Schema>;
 
+// Sets memory aside for one lookup's answer.
+class AnswerMemory {
+ public:
+  // On an engine's thread, before any row is fetched, and again for another version. A failure is the
+  // lookup's.
+  virtual Status Reserve(size_t row_bytes) = 0;
+
+ protected:
+  ~AnswerMemory() = default;
+};
+
 struct PendingLookup {
   // Takes its times from `now` and the request's deadline.
   PendingLookup(const Request& asked, Time now, std::function<void(AnswerPtr)> on_answer);
@@ -68,13 +79,14 @@ struct PendingLookup {
   // Its caller names the model in each call, so only its floor shows that it means an earlier one of that
   // name.
   bool names_model = false;
-  bool superseded = false;       // that has happened, so its min_version exists
-  bool fills_cache = false;      // skips the queue, and is left out of samples and metrics
-  bool checksums = false;        // only with fills_cache: each row is replaced by its RowChecksum
-  LookupMeter* meter = nullptr;  // a client's; without one, it counts in the process's metrics
-  uint64_t caller = 0;           // callers take turns
-  Duration patience{};           // how long it may wait for company while the engine is idle
-  size_t admitted_bytes = 0;     // what it counts for in the engine's limit, until that is released
+  bool superseded = false;         // that has happened, so its min_version exists
+  bool fills_cache = false;        // skips the queue, and is left out of samples and metrics
+  bool checksums = false;          // only with fills_cache: each row is replaced by its RowChecksum
+  LookupMeter* meter = nullptr;    // a client's; without one, it counts in the process's metrics
+  AnswerMemory* memory = nullptr;  // optional
+  uint64_t caller = 0;             // callers take turns
+  Duration patience{};             // how long it may wait for company while the engine is idle
+  size_t admitted_bytes = 0;       // what it counts for in the engine's limit, until that is released
 };
 
 // The checks that need no manifest.

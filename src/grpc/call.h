@@ -25,6 +25,9 @@ class GrpcCall {
     std::string host;
   };
 
+  // No method takes longer, whatever its caller allows.
+  static constexpr Duration kLongestDeadline = 10s;
+
   int32_t id() const { return id_; }
   const Caller& caller() const { return caller_; }
   std::optional<Time> deadline() const { return deadline_; }
@@ -35,7 +38,7 @@ class GrpcCall {
   // If the connection has no room for it, the call fails.
   void Send(const google::protobuf::MessageLite& message) const;
   // For a reply whose bytes were charged before it was made. The call keeps the charge until they have left.
-  void Send(Bytes framed_message, std::shared_ptr<Holdings::Charge> charge) const;
+  void Send(std::vector<Bytes> framed_message, std::shared_ptr<Holdings::Charge> charge) const;
   void Finish(const Status& status) const;
 
   // Any thread. The connection's holdings.

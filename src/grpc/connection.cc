@@ -9,6 +9,7 @@
 
 #include "base/log.h"
 #include "base/out_of_memory.h"
+#include "base/random.h"
 #include "net/socket.h"
 
 namespace sheaf {
@@ -24,6 +25,10 @@ constexpr size_t kBytesPerWrite = size_t{256} << 10;
 constexpr uint32_t kStreamWindowBytes = 4 << 20;
 constexpr int32_t kConnectionWindowBytes = 16 << 20;
 
+// A caller that answers this ping has read the notice before it.
+constexpr std::array<uint8_t, 8> kNoticePing = {'g', 'o', ' ', 'a', 'w', 'a', 'y'};
+constexpr Duration kLongestDelivery = 1s;
+
 using Fields = std::vector<std::pair<std::string_view, std::string>>;
 
 // nghttp2 copies them when they are submitted.
@@ -38,8 +43,8 @@ std::vector<nghttp2_nv> ToPairs(const Fields& fields) {
   return pairs;
 }
 
-Fields ResponseHeaders() {
-  return {{":status", "200"},
+Fields ResponseHeaders(int http_status = 200) {
+  return {{":status", std::to_string(http_status)},
           {"content-type", "application/grpc"},
           {"grpc-accept-encoding", "identity,deflate,gzip"}};
 }
@@ -90,19 +95,19 @@ struct GrpcConnection::Callbacks {
   static int OnHeader(nghttp2_session* /*session*/, const nghttp2_frame* frame, const uint8_t* name,
                       size_t name_size, const uint8_t* value, size_t value_size, uint8_t /*flags*/,
                       void* user) {
-    constexpr size_t kLongestPath = 256;
     if (!BeginsCall(*frame)) return 0;
     return RunFor(user, frame->hd.stream_id, [&](GrpcConnection& /*self*/, Stream& stream) {
-      if (TextOf(name, name_size) == ":path") stream.path = TextOf(value, value_size).substr(0, kLongestPath);
-      if (TextOf(name, name_size) != "grpc-timeout") return;
-      if (const auto timeout = ParseGrpcTimeout(TextOf(value, value_size)))
-        stream.call.deadline_ = Now() + *timeout;
+      stream.headers.Add(TextOf(name, name_size), TextOf(value, value_size));
     });
   }
 
   static int OnFrame(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* user) {
-    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0)
-      static_cast<GrpcConnection*>(user)->awaits_pong_ = false;
+    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) {
+      return Run(user, [&](GrpcConnection& self) {
+        if (std::ranges::equal(frame->ping.opaque_data, kNoticePing)) return self.Drain();
+        self.awaits_pong_ = false;
+      });
+    }
     return RunFor(user, frame->hd.stream_id, [&](GrpcConnection& self, Stream& stream) {
       if (BeginsCall(*frame)) self.OnHeaders(stream);
       if (IsLast(*frame)) self.OnLastByte(stream);
@@ -118,8 +123,11 @@ struct GrpcConnection::Callbacks {
     });
   }
 
-  // A caller that is still sending is told to stop.
   static int OnSent(nghttp2_session* session, const nghttp2_frame* frame, void* /*user*/) {
+    // Only now, since a ping overtakes other frames.
+    if (frame->hd.type == NGHTTP2_GOAWAY && frame->goaway.last_stream_id == INT32_MAX)
+      return nghttp2_submit_ping(session, NGHTTP2_FLAG_NONE, kNoticePing.data());
+    // A caller that is still sending is told to stop.
     const int32_t id = frame->hd.stream_id;
     if (!IsLast(*frame) || nghttp2_session_get_stream_remote_close(session, id) != 0) return 0;
     return nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, id, NGHTTP2_NO_ERROR);
@@ -137,12 +145,15 @@ struct GrpcConnection::Callbacks {
     ssize_t result = NGHTTP2_ERR_CALLBACK_FAILURE;
     RunFor(user, id, [&](GrpcConnection& self, Stream& stream) {
       size_t size = 0;
-      if (!stream.replies.empty()) {
-        Bytes& next = stream.replies.front().first;
-        size = std::min(room, next.size());
-        std::memcpy(to, next.data(), size);
-        next = next.Slice(size, next.size() - size);
-        if (next.empty()) stream.replies.pop_front();
+      while (size < room && !stream.replies.empty()) {
+        std::vector<Bytes>& pieces = stream.replies.front().pieces;
+        Bytes& next = pieces.back();
+        const size_t taken = std::min(room - size, next.size());
+        std::memcpy(to + size, next.data(), taken);
+        size += taken;
+        next = next.Slice(taken, next.size() - taken);
+        if (next.empty()) pieces.pop_back();
+        if (pieces.empty()) stream.replies.pop_front();
         self.last_progress_ = self.loop_.turn_began();
         stream.pings_since_sent = 0;
       }
@@ -179,9 +190,10 @@ struct GrpcConnection::Callbacks {
 };
 
 Result<std::weak_ptr<GrpcConnection>> GrpcConnection::Accept(const std::shared_ptr<EventLoop>& loop,
-                                                             Fd socket, const GrpcSetting& setting) {
+                                                             Fd socket, const GrpcSetting& setting,
+                                                             HandshakePacer& pacer) {
   SHEAF_ASSIGN(GrpcPipe pipe, GrpcPipe::Accept(std::move(socket), setting.security));
-  const std::shared_ptr<GrpcConnection> connection(new GrpcConnection(loop, std::move(pipe), setting));
+  const std::shared_ptr<GrpcConnection> connection(new GrpcConnection(loop, std::move(pipe), setting, pacer));
   connection->timer_ = loop->After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
     if (const auto late = weak.lock()) late->Close();
   });
@@ -190,21 +202,37 @@ Result<std::weak_ptr<GrpcConnection>> GrpcConnection::Accept(const std::shared_p
 }
 
 GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe,
-                               const GrpcSetting& setting)
+                               const GrpcSetting& setting, HandshakePacer& pacer)
     : loop_(*loop),
       weak_loop_(loop),
       setting_(setting),
+      pacer_(pacer),
       pipe_(std::move(pipe)),
       host_(PeerHost(pipe_.socket())),
       gate_(setting.security),
-      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_bytes)) {}
+      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_memory)) {
+  if (setting.connection_age == 0s) return;
+  // Callers that came together must not all dial again together.
+  const Duration half = setting.connection_age / 2;
+  old_at_ = Now() + half + Duration(Random(RandomSeed()).Below(half.count()));
+}
 
 GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
+
+void GrpcConnection::GiveNotice() {
+  if (std::exchange(has_given_notice_, true) || session_ == nullptr) return;
+  nghttp2_submit_shutdown_notice(session_);
+  TransmitSoon();
+}
 
 void GrpcConnection::Drain() {
   if (session_ == nullptr) return Close();
   GoAwayAfter(nghttp2_session_get_last_proc_stream_id(session_));
-  Transmit();
+  TransmitSoon();
+}
+
+bool GrpcConnection::is_busy() const {
+  return !closed_ && (!streams_.empty() || pipe_.has_unsent() || Now() < last_progress_ + kLongestDelivery);
 }
 
 void GrpcConnection::GoAwayAfter(int32_t last_call) {
@@ -217,7 +245,9 @@ void GrpcConnection::Close() {
   if (std::exchange(closed_, true)) return;
   const std::shared_ptr<GrpcConnection> self = shared_from_this();  // the loop may hold the last reference
   loop_.Cancel(timer_);
-  loop_.Unwatch(pipe_.socket().get());
+  if (!awaits_pacer_) loop_.Unwatch(pipe_.socket().get());
+  place_.Release();
+  pipe_.Close();
   streams_.clear();
   order_ = {};
 }
@@ -225,6 +255,18 @@ void GrpcConnection::Close() {
 // The socket
 
 void GrpcConnection::OnEvents(uint32_t events) {
+  if (pipe_.open()) return Serve(events);
+  pacer_.Add([self = shared_from_this(), events] {
+    if (self->closed_) return;
+    if (!self->loop_.Watch(self->pipe_.socket().get(), self->events_, self).ok()) return self->Close();
+    self->awaits_pacer_ = false;
+    self->Serve(events);
+  });
+  awaits_pacer_ = true;
+  loop_.Unwatch(pipe_.socket().get());
+}
+
+void GrpcConnection::Serve(uint32_t events) {
   if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) {
     const Status received =
         UnlessOutOfMemory([&] { return pipe_.Receive(std::bind_front(&GrpcConnection::Take, this)); });
@@ -255,6 +297,7 @@ Status GrpcConnection::StartSession() {
       {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCalls},
        {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindowBytes}}};
   SHEAF_TRY(Checked(nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size())));
+  if (std::exchange(has_given_notice_, false)) GiveNotice();
   return Checked(
       nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kConnectionWindowBytes));
 }
@@ -302,6 +345,7 @@ Status GrpcConnection::WriteSome() {
     output += TextOf(data, size);
   }
   if (!output.empty()) SHEAF_TRY(pipe_.Write(output));
+  unsent_.Force(pipe_.has_unsent() ? kBytesPerWrite : 0);
   if (!watches_for_stall_ && AwaitsCaller()) {
     last_progress_ = Now();
     WatchForStall();
@@ -341,10 +385,10 @@ void GrpcConnection::ResetUnreadHoldUps() {
 }
 
 bool GrpcConnection::AwaitsCaller() const {
-  return std::ranges::any_of(streams_, [](const auto& entry) {
-    const Stream& stream = entry.second;
-    return !stream.replies.empty() || (stream.reader && stream.reader->buffered() > 0);
-  });
+  return pipe_.has_unsent() || std::ranges::any_of(streams_, [](const auto& entry) {
+           const Stream& stream = entry.second;
+           return !stream.replies.empty() || (stream.reader && stream.reader->buffered() > 0);
+         });
 }
 
 void GrpcConnection::WatchForStall() {
@@ -379,27 +423,43 @@ void GrpcConnection::OnNewStream(int32_t id) {
 
 void GrpcConnection::OnHeaders(Stream& stream) {
   if (stream.call.id() > last_call_) return;  // The caller is about to hear that it was not taken.
-  const auto method = setting_.methods.find(stream.path);
+  pacer_.NoteWork(loop_.turn_began());
+  if (const std::optional<GrpcRefusal> refusal = stream.headers.Judge()) return Refuse(stream, *refusal);
+  if (const std::optional<Duration> timeout = stream.headers.timeout())
+    stream.call.deadline_ = Now() + *timeout;
+  const auto method = setting_.methods.find(stream.headers.path());
   if (method == setting_.methods.end())
-    return Finish(stream, GrpcCode::kUnimplemented, Cat("there is no method ", stream.path));
+    return Finish(stream, GrpcCode::kUnimplemented, Cat("there is no method ", stream.headers.path()));
   stream.method = &method->second;
   const Status admitted = gate_.Admit(stream.method->rights, stream.call.caller_.grant);
   // Dialling again would bring the caller's new certificate. Its library repeats a call that was not taken.
   if (gate_.is_disowned()) return GoAwayAfter(std::max(stream.call.id() - 2, 0));
-  if (gate_.is_expiring()) GoAwayAfter(stream.call.id());
+  if (gate_.is_expiring() && !admitted.ok()) GoAwayAfter(stream.call.id());
+  // A library also looks its server's name up again only when a connection ends.
+  if (gate_.is_expiring() || loop_.turn_began() >= old_at_) GiveNotice();
   if (!admitted.ok()) return Refuse(stream, admitted);
-  stream.reader.emplace(stream.method->max_request_bytes);
+  const auto hold = [&stream](size_t bytes) { return stream.received.Set(Holdings::kUpkeepBytes + bytes); };
+  if (const Status held = hold(0); !held.ok()) return Refuse(stream, held);
+  stream.reader.emplace(stream.method->max_request_bytes, hold);
 }
 
 Status GrpcConnection::ReadMessages(Stream& stream, std::string_view bytes) {
   while (stream.reader && !bytes.empty()) {
+    if (const auto refusal =
+            stream.headers.JudgeCompression(stream.reader->buffered() == 0 ? bytes[0] : '\0')) {
+      Refuse(stream, *refusal);
+      break;
+    }
     SHEAF_ASSIGN(const std::optional<std::string> message, stream.reader->Read(bytes));
-    SHEAF_TRY(stream.received.Set(stream.reader->buffered()));
     if (!message) break;
+    stream.has_message = true;
     if (!stream.method->takes_many) stream.reader.reset();
     const Status served = UnlessOutOfMemory([&] { return stream.method->serve(stream.call, *message); });
     if (!served.ok()) Finish(stream, GrpcCodeOf(served.code()), served.message());
+    stream.received.Force(Holdings::kUpkeepBytes);
   }
+  if (stream.has_message && !bytes.empty())
+    Finish(stream, GrpcCode::kUnimplemented, "this method takes one message");
   return {};
 }
 
@@ -414,9 +474,17 @@ void GrpcConnection::Refuse(Stream& stream, const Status& why) {
   Finish(stream, GrpcCodeOf(why.code()), why.message());
 }
 
-void GrpcConnection::Send(Stream& stream, Bytes framed_message, std::shared_ptr<Holdings::Charge> charge) {
+void GrpcConnection::Refuse(Stream& stream, const GrpcRefusal& refusal) {
+  if (stream.method != nullptr && stream.method->on_refusal)
+    stream.method->on_refusal(stream.call, {Code::kInvalidArgument, refusal.why});
+  Finish(stream, refusal.code, refusal.why, refusal.http_status);
+}
+
+void GrpcConnection::Send(Stream& stream, std::vector<Bytes> framed_message,
+                          std::shared_ptr<Holdings::Charge> charge) {
   if (stream.finished) return;
-  stream.replies.emplace_back(std::move(framed_message), std::move(charge));
+  std::ranges::reverse(framed_message);
+  stream.replies.push_back({std::move(framed_message), std::move(charge)});
   if (std::exchange(stream.responding, true)) {
     nghttp2_session_resume_data(session_, stream.call.id());
     return;
@@ -426,17 +494,18 @@ void GrpcConnection::Send(Stream& stream, Bytes framed_message, std::shared_ptr<
   nghttp2_submit_response(session_, stream.call.id(), ToPairs(headers).data(), headers.size(), &replies);
 }
 
-void GrpcConnection::Finish(Stream& stream, GrpcCode code, std::string_view error) {
+void GrpcConnection::Finish(Stream& stream, GrpcCode code, std::string_view error, int http_status) {
   if (std::exchange(stream.finished, true)) return;
   stream.code = code;
   stream.error = EscapeGrpcMessage(error);
   stream.reader.reset();
-  std::ignore = stream.received.Set(0);
+  stream.received.Force(0);
   if (stream.responding) {
     nghttp2_session_resume_data(session_, stream.call.id());
     return;
   }
-  const Fields headers = WithOutcome(ResponseHeaders(), code, stream.error);
+  Fields headers = WithOutcome(ResponseHeaders(http_status), code, stream.error);
+  if (http_status != 200) headers.emplace_back("allow", "POST");
   nghttp2_submit_response(session_, stream.call.id(), ToPairs(headers).data(), headers.size(), nullptr);
 }
 
@@ -452,10 +521,10 @@ void GrpcCall::Send(const google::protobuf::MessageLite& message) const {
   Bytes framed = FrameGrpcMessage(message);
   auto charge = std::make_shared<Holdings::Charge>(holdings_);
   const Status held = charge->Set(framed.size() + Holdings::kUpkeepBytes);
-  held.ok() ? Send(std::move(framed), std::move(charge)) : Finish(held);
+  held.ok() ? Send({std::move(framed)}, std::move(charge)) : Finish(held);
 }
 
-void GrpcCall::Send(Bytes framed_message, std::shared_ptr<Holdings::Charge> charge) const {
+void GrpcCall::Send(std::vector<Bytes> framed_message, std::shared_ptr<Holdings::Charge> charge) const {
   const std::shared_ptr<GrpcConnection> connection = connection_.lock();
   GrpcConnection::Stream* stream = connection ? connection->Find(id_) : nullptr;
   if (stream == nullptr) return;

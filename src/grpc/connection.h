@@ -17,6 +17,9 @@
 
 struct nghttp2_session;
 
+#include "grpc/request_headers.h"
+#include "net/handshake_pacer.h"
+
 namespace sheaf {
 
 // What a server's connections share.
@@ -24,7 +27,8 @@ struct GrpcSetting {
   Security security;
   GrpcMethods methods;
   std::shared_ptr<MemoryBudget> budget;
-  size_t connection_bytes = 0;
+  MemoryPart connection_memory;
+  Duration connection_age{};  // 0 means any
 };
 
 // Used on its loop only, which keeps it alive until it closes.
@@ -34,13 +38,18 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   static constexpr Duration kLongestStall = 10s;
   static constexpr Duration kLongestStallInShortage = 1s;  // while the budget is used up
 
-  // `setting` must outlive the connection.
+  // `setting` must outlive the connection, and `pacer` its being open.
   static Result<std::weak_ptr<GrpcConnection>> Accept(const std::shared_ptr<EventLoop>& loop, Fd socket,
-                                                      const GrpcSetting& setting);
+                                                      const GrpcSetting& setting, HandshakePacer& pacer);
   ~GrpcConnection() override;
 
-  // Takes no more calls, and closes when the last has ended.
+  // Asks the caller to begin no more calls. Those that it began before it heard are served, and the
+  // connection closes when the last has ended (RFC 9113, 6.8).
+  void GiveNotice();
+  // The same, but it takes no more calls, whether or not the caller has heard.
   void Drain();
+  // Whether a call is in progress, or its last bytes may be on their way.
+  bool is_busy() const;
   void Close();
   // Whether the handshake is done.
   bool open() const { return session_ != nullptr; }
@@ -49,16 +58,21 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   friend class GrpcCall;
   struct Callbacks;
 
+  struct Reply {
+    std::vector<Bytes> pieces;  // what is left, the next one last
+    std::shared_ptr<Holdings::Charge> charge;
+  };
   struct Stream {
     explicit Stream(const std::shared_ptr<Holdings>& holdings) : received(holdings) {}
 
     GrpcCall call;
-    std::string path;
+    RequestHeaders headers;
     const GrpcMethod* method = nullptr;
     std::optional<GrpcMessageReader> reader;  // while messages are wanted
-    Holdings::Charge received;
-    std::list<std::pair<Bytes, std::shared_ptr<Holdings::Charge>>> replies;  // what is left of them
+    Holdings::Charge received;                // with the stream itself
+    std::list<Reply> replies;
     bool responding = false;  // its response's headers are submitted
+    bool has_message = false;
     bool finished = false;
     bool reset = false;
     int pings_since_sent = 0;  // since its last bytes, and with its window shut
@@ -66,9 +80,11 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
     std::string error;
   };
 
-  GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe, const GrpcSetting& setting);
+  GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe, const GrpcSetting& setting,
+                 HandshakePacer& pacer);
 
   void OnEvents(uint32_t events) override;
+  void Serve(uint32_t events);
   Status Take(std::string_view bytes);
   Status StartSession();
   void GoAwayAfter(int32_t last_call);
@@ -89,27 +105,33 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   Status ReadMessages(Stream& stream, std::string_view bytes);
   void OnLastByte(Stream& stream);
   void Refuse(Stream& stream, const Status& why);
-  void Send(Stream& stream, Bytes framed_message, std::shared_ptr<Holdings::Charge> charge);
-  void Finish(Stream& stream, GrpcCode code, std::string_view error);
+  void Refuse(Stream& stream, const GrpcRefusal& refusal);
+  void Send(Stream& stream, std::vector<Bytes> framed_message, std::shared_ptr<Holdings::Charge> charge);
+  void Finish(Stream& stream, GrpcCode code, std::string_view error, int http_status = 200);
 
   EventLoop& loop_;
   const std::weak_ptr<EventLoop> weak_loop_;
   const GrpcSetting& setting_;
+  HandshakePacer& pacer_;
   GrpcPipe pipe_;
   ConnectionQuota::Place place_;  // ends before the socket does
   const std::string host_;
   GrpcGate gate_;
   const std::shared_ptr<Holdings> holdings_;
+  Holdings::Charge unsent_{holdings_};  // in the pipe
   nghttp2_session* session_ = nullptr;  // once the handshake is done
   std::map<int32_t, Stream> streams_;
   ReplyOrder order_;
 
   uint32_t events_ = EPOLLIN;
-  EventLoop::Timer timer_;  // for the handshake, and then for stalls
+  EventLoop::Timer timer_;     // for the handshake, and then for stalls
+  bool awaits_pacer_ = false;  // and so is not watched
   bool awaits_pong_ = false;
   bool watches_for_stall_ = false;
   Time last_progress_;
   bool transmits_soon_ = false;
+  Time old_at_ = kNever;
+  bool has_given_notice_ = false;
   int32_t last_call_ = INT32_MAX;  // that will be taken
   bool lingering_ = false;
   bool closed_ = false;

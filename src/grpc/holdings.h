@@ -3,7 +3,6 @@
 
 #include <memory>
 #include <mutex>
-#include <tuple>
 #include <utility>
 
 #include "base/status.h"
@@ -12,21 +11,23 @@
 
 namespace sheaf {
 
-// Whoever has reached one of these gets no more, but one answer may take them past it.
+// Whoever has reached one of these gets no more, but one answer may take them past it, if the server
+// has the memory.
 struct GrpcMemoryLimits {
-  size_t connection_bytes = size_t{256} << 20;
-  size_t total_bytes = size_t{1} << 30;
+  MemoryPart connection{.most_bytes = size_t{256} << 20, .one_in = 8};
+  MemoryPart total{.most_bytes = size_t{1} << 30, .one_in = 2};
 };
-static_assert(GrpcMemoryLimits().connection_bytes + kMaxAnswerBytes < GrpcMemoryLimits().total_bytes,
+static_assert(GrpcMemoryLimits().connection.most_bytes + kMaxAnswerBytes <
+                  GrpcMemoryLimits().total.most_bytes,
               "no connection may shut the others out by itself");
 
 // Any thread may use it.
 class Holdings {
  public:
-  // Added for each lookup or reply, so that tiny ones are bounded too.
+  // Added for each call, lookup or reply, so that tiny ones are bounded too.
   static constexpr size_t kUpkeepBytes = 1024;
 
-  Holdings(std::shared_ptr<MemoryBudget> budget, size_t most_bytes) : most_bytes_(most_bytes) {
+  Holdings(std::shared_ptr<MemoryBudget> budget, MemoryPart most) : most_(most) {
     share_.Join(std::move(budget));
   }
 
@@ -36,13 +37,19 @@ class Holdings {
     explicit Charge(std::shared_ptr<Holdings> holdings) : holdings_(std::move(holdings)) {}
     Charge(const Charge&) = delete;
     Charge& operator=(const Charge&) = delete;
-    ~Charge() { std::ignore = Set(0); }
+    ~Charge() { Force(0); }
 
     // kOverloaded, with no change, if that is more than before and there is no room.
     Status Set(size_t bytes) {
-      SHEAF_TRY(holdings_->Change(bytes_, bytes));
+      if (bytes != bytes_) SHEAF_TRY(holdings_->Change(bytes_, bytes));
       bytes_ = bytes;
       return {};
+    }
+    // For fewer bytes, or those that are already there.
+    void Force(size_t bytes) {
+      if (bytes == bytes_) return;
+      const std::lock_guard lock(holdings_->mutex_);
+      holdings_->share_.Hold(holdings_->held_ += bytes - std::exchange(bytes_, bytes));
     }
 
    private:
@@ -53,17 +60,16 @@ class Holdings {
  private:
   Status Change(size_t from, size_t to) {
     const std::lock_guard lock(mutex_);
-    if (to > from && held_ - from >= most_bytes_) {
+    if (to > from && held_ - from >= most_.bytes()) {
       return Error(Code::kOverloaded, "this connection has ", held_ >> 20,
                    " MiB of unanswered requests and unread replies");
     }
-    if (!share_.Hold(held_ - from + to))
-      return Error(Code::kOverloaded, "gRPC callers' requests and unread replies fill the router's budget");
+    SHEAF_TRY(share_.TryHold(held_ - from + to));
     held_ += to - from;
     return {};
   }
 
-  const size_t most_bytes_;
+  const MemoryPart most_;
   std::mutex mutex_;
   MemoryBudget::Share share_;  // guarded by mutex_
   size_t held_ = 0;            // guarded by mutex_

@@ -3,6 +3,8 @@
 #include <google/protobuf/io/coded_stream.h>
 
 #include <algorithm>
+#include <array>
+#include <tuple>
 
 #include "base/status.h"
 #include "grpc/wire.h"
@@ -15,9 +17,10 @@ namespace {
 // Each field with a length costs its parser an object, however short it is. A legal request has fewer.
 constexpr size_t kMaxSizedFields = size_t{1} << 16;
 
+enum WireType : uint8_t { kVarint = 0, kFixed64 = 1, kSized = 2, kFixed32 = 5 };
+
 // Adds to `count` the fields that have a length, and those of the tables within. False if it is malformed.
 bool CountSizedFields(std::string_view message, bool is_request, size_t& count) {
-  enum WireType : uint8_t { kVarint = 0, kFixed64 = 1, kSized = 2, kFixed32 = 5 };
   google::protobuf::io::CodedInputStream input(reinterpret_cast<const uint8_t*>(message.data()),
                                                static_cast<int>(message.size()));
   while (std::cmp_less(input.CurrentPosition(), message.size()) && count <= kMaxSizedFields) {
@@ -91,6 +94,46 @@ Result<CopiedAnswer> Copy(const Answer& answer, size_t id_count) {
   return copy;
 }
 
+// The tag and the length.
+std::string FieldStart(int number, size_t bytes) {
+  using google::protobuf::io::CodedOutputStream;
+  std::array<uint8_t, 16> start{};
+  uint8_t* const length = CodedOutputStream::WriteTagToArray((number * 8) + kSized, start.data());
+  return {start.data(), CodedOutputStream::WriteVarint64ToArray(bytes, length)};
+}
+
+// Makes one framed message.
+class PieceWriter {
+ public:
+  void Write(std::string_view text) { text_ += text; }
+  void Write(const google::protobuf::MessageLite& fields) { fields.AppendToString(&text_); }
+  void Share(Bytes bytes) {
+    constexpr size_t kLeastSharedBytes = 256;
+    if (bytes.size() < kLeastSharedBytes) return Write(AsText(bytes));
+    shared_.emplace_back(text_.size(), std::move(bytes));
+  }
+
+  std::vector<Bytes> Finish() {
+    size_t size = text_.size() - kGrpcPrefixBytes;
+    for (const auto& [place, bytes] : shared_) size += bytes.size();
+    WriteGrpcPrefix(reinterpret_cast<std::byte*>(text_.data()), size);
+    const Bytes text = Bytes::Copy(AsBytes(text_));
+    std::vector<Bytes> pieces;
+    size_t done = 0;
+    for (auto& [place, bytes] : shared_) {
+      pieces.push_back(text.Slice(done, place - done));
+      pieces.push_back(std::move(bytes));
+      done = place;
+    }
+    if (done < text.size()) pieces.push_back(text.Slice(done, text.size() - done));
+    return pieces;
+  }
+
+ private:
+  std::string text_ = std::string(kGrpcPrefixBytes, 0);
+  std::vector<std::pair<size_t, Bytes>> shared_;  // each with its place in the text
+};
+
 }  // namespace
 
 size_t GrpcLookup::bytes() const {
@@ -134,34 +177,48 @@ Result<CopiedAnswer> CopyAnswer(const GrpcLookup& lookup, const Answer& answer) 
   return lookup.bags.features.empty() ? Copy(answer, lookup.ids.size()) : Pool(answer, lookup);
 }
 
-Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const std::string& cluster) {
-  const Bags& bags = lookup.bags;
-  v1::LookupResponse response;
+// Protobuf would copy the rows twice. It writes the short fields, and the others are put between them.
+std::vector<Bytes> FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer,
+                               const std::string& cluster) {
   static_assert(v1::ELEMENT_TYPE_FLOAT32 == 1 + static_cast<int>(ElementType::kFloat32) &&
                 v1::ELEMENT_TYPE_INT4_ROWWISE == 1 + static_cast<int>(ElementType::kInt4Rowwise));
+  const Bags& bags = lookup.bags;
+  PieceWriter writer;
+  v1::LookupResponse response;
   response.set_version(answer.version);
   response.set_complete(answer.complete);
-  response.set_cluster(cluster);
-  response.set_in_doubt(answer.in_doubt);
-  const char* rows = answer.rows.as<char>();
-  const char* statuses = answer.statuses.as<char>();
-  const char* bag_statuses = answer.bag_statuses.as<char>();
+  writer.Write(response);
+  std::array<size_t, 3> taken{};
+  v1::TableRows table;
   for (size_t feature = 0; feature < lookup.tables.size(); ++feature) {
     const TableShape shape = answer.shapes[feature];
     const size_t ids = lookup.lengths[feature];
-    const size_t count = bags.features.empty() ? ids : bags.features[feature].bags;
-    v1::TableRows& table = *response.add_tables();
+    const size_t bag_count = bags.features.empty() ? 0 : bags.features[feature].bags;
     table.set_table(lookup.tables[feature]);
     table.set_element_type(static_cast<v1::ElementType>(1 + static_cast<int>(shape.type)));
     table.set_dimension(shape.dim);
-    table.mutable_rows()->assign(rows, count * shape.row_bytes());
-    table.mutable_statuses()->assign(statuses, ids);
-    rows += count * shape.row_bytes();
-    statuses += ids;
-    if (!bags.features.empty() && count > 0)
-      table.set_bag_statuses(std::exchange(bag_statuses, bag_statuses + count), count);
+    const std::array<std::tuple<int, const Buffer*, size_t>, 3> fields = {
+        {{v1::TableRows::kRowsFieldNumber, &answer.rows,
+          (bags.features.empty() ? ids : bag_count) * shape.row_bytes()},
+         {v1::TableRows::kStatusesFieldNumber, &answer.statuses, ids},
+         {v1::TableRows::kBagStatusesFieldNumber, &answer.bag_statuses, bag_count}}};
+    size_t table_bytes = table.ByteSizeLong();
+    for (const auto& [number, from, size] : fields)
+      table_bytes += size > 0 ? FieldStart(number, size).size() + size : 0;
+    writer.Write(FieldStart(v1::LookupResponse::kTablesFieldNumber, table_bytes));
+    writer.Write(table);
+    for (size_t i = 0; i < fields.size(); ++i) {
+      const auto [number, from, size] = fields[i];
+      if (size == 0) continue;
+      writer.Write(FieldStart(number, size));
+      writer.Share(from->Share(std::exchange(taken[i], taken[i] + size), size));
+    }
   }
-  return FrameGrpcMessage(response);
+  response.Clear();
+  response.set_cluster(cluster);
+  response.set_in_doubt(answer.in_doubt);
+  writer.Write(response);
+  return writer.Finish();
 }
 
 }  // namespace sheaf

@@ -33,7 +33,8 @@ struct GrpcLookup {
   size_t bytes() const;
 };
 
-// It takes at most 16 times the message's size, plus a few MiB.
+// It takes at most this many times the message's size, plus a few MiB.
+inline constexpr size_t kParsedBytesPerByte = 16;
 Result<GrpcLookup> ParseLookup(const std::string& message);
 
 // An answer, taken out of the routing engine's buffers.
@@ -51,7 +52,8 @@ struct CopiedAnswer {
 Result<size_t> AnswerBytes(const GrpcLookup& lookup, const Answer& answer);
 // Pools the rows, if the lookup says so.
 Result<CopiedAnswer> CopyAnswer(const GrpcLookup& lookup, const Answer& answer);
-// The framed LookupResponse.
-Bytes FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer, const std::string& cluster);
+// The framed LookupResponse, in pieces. Long ones share the answer's memory.
+std::vector<Bytes> FrameAnswer(const GrpcLookup& lookup, const CopiedAnswer& answer,
+                               const std::string& cluster);
 
 }  // namespace sheaf

@@ -12,7 +12,7 @@ using std::chrono::microseconds;
 
 // Room for the largest request, so that the limit on IDs speaks first.
 constexpr size_t kMaxRequestBytes = size_t{16} << 20;
-constexpr Duration kLongestDeadline = 10s;
+constexpr size_t kRoutingBytesPerId = 32;
 constexpr Duration kDefaultDeadline = 1s;
 // A partial result is of use only if it arrives, so its lookup gets less than the whole of the call's time.
 constexpr int kPartialPercent = 75;
@@ -21,7 +21,7 @@ Time DueTime(const GrpcCall& call, bool allow_partial) {
   const Time now = Now();
   if (!call.deadline()) return now + kDefaultDeadline;
   const Duration left = *call.deadline() - now;
-  return now + std::min(allow_partial ? left / 100 * kPartialPercent : left, kLongestDeadline);
+  return now + std::min(allow_partial ? left / 100 * kPartialPercent : left, GrpcCall::kLongestDeadline);
 }
 
 // One call's entry in the account of callers.
@@ -46,15 +46,17 @@ class Tally {
 };
 
 // It is on its connection's thread, except that a routing thread has it from Ask until it posts OnAnswer.
-class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
+class LookupCall final : public AnswerMemory, public std::enable_shared_from_this<LookupCall> {
  public:
-  PendingLookup(const GrpcCall& call, std::shared_ptr<Callers> callers, Security security,
-                RouterLookup router)
+  LookupCall(const GrpcCall& call, std::shared_ptr<Callers> callers, Security security, RouterLookup router,
+             std::shared_ptr<MemoryBudget> work)
       : call_(call),
         security_(std::move(security)),
         router_(std::move(router)),
         tally_(std::move(callers), call),
-        charge_(std::make_shared<Holdings::Charge>(call.holdings())) {}
+        charge_(std::make_shared<Holdings::Charge>(call.holdings())) {
+    work_.Join(std::move(work));
+  }
 
   void Start(const std::string& message) {
     const Status admitted = UnlessOutOfMemory([&] { return Admit(message); });
@@ -65,7 +67,9 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
 
  private:
   Status Admit(const std::string& message) {
+    SHEAF_TRY(work_.TryHold(kParsedBytesPerByte * message.size()));
     SHEAF_ASSIGN(lookup_, ParseLookup(message));
+    work_.Hold(0);
     SHEAF_TRY(call_.caller().grant.models.Check(lookup_.model));
     SHEAF_TRY(tally_.Admit(lookup_.ids.size()));
     SHEAF_TRY(ValidateModelName(lookup_.model));
@@ -90,17 +94,25 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
       self->call_.Post([self] { self->OnAnswer(); });
     };
     router_({lookup_.tables, lookup_.lengths, lookup_.ids, left, floor_, lookup_.allow_partial},
-            lookup_.exact_version.value_or(0), take, lookup_.model);
+            lookup_.exact_version.value_or(0), take, lookup_.model, this);
+  }
+
+  // For the nodes' replies, and for the copy of them, so that no rows are fetched in vain.
+  Status Reserve(size_t row_bytes) override {
+    fetched_bytes_ = row_bytes + (lookup_.ids.size() * kRoutingBytesPerId);
+    return work_.TryHold(fetched_bytes_ + (lookup_.bags.features.empty() ? row_bytes : 0));
   }
 
   Result<CopiedAnswer> Copy(const Answer& answer) {
     SHEAF_ASSIGN(const size_t bytes, AnswerBytes(lookup_, answer));
+    work_.Hold(fetched_bytes_);
     SHEAF_TRY(charge_->Set(lookup_.bytes() + Holdings::kUpkeepBytes + bytes));
     return CopyAnswer(lookup_, answer);
   }
 
   void OnAnswer() {
     const Result<CopiedAnswer> answer = std::exchange(answer_, CopiedAnswer());
+    work_.Hold(0);
     ReplyOrder* order = call_.order();
     if (!answer.ok()) {
       // The cluster has been restored or made anew, and this caller has not asked for what it lost.
@@ -126,8 +138,8 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
     if (const uint64_t floor = order->Floor(lookup_.model); lookup_.min_version && answer->version < floor)
       return Ask(floor);
 
-    Result<Bytes> reply =
-        UnlessOutOfMemory([&]() -> Result<Bytes> { return FrameAnswer(lookup_, *answer, cluster); });
+    auto reply = UnlessOutOfMemory(
+        [&]() -> Result<std::vector<Bytes>> { return FrameAnswer(lookup_, *answer, cluster); });
     if (!reply.ok()) return Fail(reply.status());
     tally_.End({}, answer->complete);
     const auto send = [call = call_, reply = *std::move(reply), charge = charge_] {
@@ -150,6 +162,8 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
   const RouterLookup router_;
   Tally tally_;
   const std::shared_ptr<Holdings::Charge> charge_;
+  MemoryBudget::Share work_;  // for what the caller cannot hold up
+  size_t fetched_bytes_ = 0;
   GrpcLookup lookup_;
   Time due_;
   uint64_t floor_ = 0;
@@ -160,16 +174,16 @@ class PendingLookup : public std::enable_shared_from_this<PendingLookup> {
 }  // namespace
 
 GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, const Security& security, RouterLookup lookup) {
-  return {
-      .serve =
-          [callers, security, lookup = std::move(lookup)](const GrpcCall& call, const std::string& message) {
-            std::make_shared<PendingLookup>(call, callers, security, lookup)->Start(message);
-            return Status();
-          },
-      .rights = kReadRight,
-      .max_request_bytes = kMaxRequestBytes,
-      .on_refusal = [callers](const GrpcCall& call,
-                              const Status& why) { Tally(callers, call).End(why, /*complete=*/false); }};
+  return {.serve =
+              [callers, security, lookup = std::move(lookup), work = std::make_shared<MemoryBudget>()](
+                  const GrpcCall& call, const std::string& message) {
+                std::make_shared<LookupCall>(call, callers, security, lookup, work)->Start(message);
+                return Status();
+              },
+          .rights = kReadRight,
+          .max_request_bytes = kMaxRequestBytes,
+          .on_refusal = [callers](const GrpcCall& call,
+                                  const Status& why) { Tally(callers, call).End(why, /*complete=*/false); }};
 }
 
 }  // namespace sheaf

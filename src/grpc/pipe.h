@@ -30,6 +30,7 @@ class GrpcPipe {
   // Once open, and only if nothing is unsent.
   Status Write(std::string_view text);
   Status Flush();
+  void Close() { socket_ = Fd(); }
   bool has_unsent() const { return !unsent_.empty(); }
 
  private:

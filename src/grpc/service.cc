@@ -10,8 +10,6 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kShutdownPatience = 1s;
-
 void List(const View& view, v1::ListModelsResponse& response) {
   if (view.versions.empty() && view.held.empty()) return;
   v1::Model& model = *response.add_models();
@@ -39,27 +37,34 @@ Status ListModels(const GrpcService::Backend& backend, const GrpcCall& call, con
   return {};
 }
 
-GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& security) {
+GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& security,
+                      const std::atomic<bool>& stopping) {
   GrpcMethods methods;
   methods["/sheaf.v1.Sheaf/Lookup"] = LookupMethod(backend.callers, security, backend.lookup);
   methods["/sheaf.v1.Sheaf/ListModels"] = {.serve = std::bind_front(ListModels, backend),
                                            .rights = kReadRight};
-  AddHealthMethods(methods, "sheaf.v1.Sheaf", backend.ready);
+  AddHealthMethods(methods, "sheaf.v1.Sheaf", backend.ready, stopping);
   AddReflectionMethods(methods);
   return methods;
 }
 
 }  // namespace
 
+GrpcService::GrpcService(const Security& security, const Backend& backend, const GrpcLimits& limits)
+    : limits_(limits),
+      setting_{security, MethodsOf(backend, security, stopping_),
+               std::make_shared<MemoryBudget>(limits.memory.total), limits.memory.connection,
+               limits.connection_age} {}
+
 Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address, const Security& security,
                                                         int threads, const Backend& backend,
-                                                        GrpcMemoryLimits limits) {
-  std::unique_ptr<GrpcService> service(
-      new GrpcService({security, MethodsOf(backend, security),
-                       std::make_shared<MemoryBudget>(limits.total_bytes), limits.connection_bytes}));
+                                                        const GrpcLimits& limits) {
+  std::unique_ptr<GrpcService> service(new GrpcService(security, backend, limits));
   while (std::ssize(service->workers_) < threads) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("grpc"));
-    service->workers_.push_back({.loop = std::move(loop), .lobby = Lobby<GrpcConnection>(threads)});
+    auto pacer = std::make_unique<HandshakePacer>(*loop);
+    service->workers_.push_back(
+        {.loop = std::move(loop), .lobby = Lobby<GrpcConnection>(threads), .pacer = std::move(pacer)});
   }
   auto listener = Listener::Open(*service->workers_.front().loop, address,
                                  std::bind_front(&GrpcService::OnAccept, service.get()));
@@ -70,10 +75,16 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
 
 GrpcService::~GrpcService() {
   listener_.reset();
-  const Time give_up = Now() + kShutdownPatience;
-  while (ForEachConnection(&GrpcConnection::Drain) > 0 && Now() < give_up) std::this_thread::sleep_for(10ms);
+  stopping_ = true;
+  ForEachConnection(&GrpcConnection::GiveNotice);
+  WaitWhileAny(limits_.notice, [](const GrpcConnection&) { return true; });
+  ForEachConnection(&GrpcConnection::Drain);
+  WaitWhileAny(limits_.last_calls, &GrpcConnection::is_busy);
   ForEachConnection(&GrpcConnection::Close);
-  for (const Worker& worker : workers_) worker.loop->Stop();
+  for (Worker& worker : workers_) {
+    worker.loop->Call([&] { worker.pacer.reset(); });
+    worker.loop->Stop();
+  }
 }
 
 void GrpcService::OnAccept(Fd socket) {
@@ -84,7 +95,7 @@ void GrpcService::OnAccept(Fd socket) {
       if (connections.size() == connections.capacity())
         std::erase_if(connections, [](const auto& weak) { return weak.expired(); });
       SHEAF_ASSIGN(connections.emplace_back(),
-                   GrpcConnection::Accept(worker.loop, std::move(*socket), setting_));
+                   GrpcConnection::Accept(worker.loop, std::move(*socket), setting_, *worker.pacer));
       worker.lobby.Add(connections.back());
       return {};
     });
@@ -92,19 +103,22 @@ void GrpcService::OnAccept(Fd socket) {
   });
 }
 
-size_t GrpcService::ForEachConnection(void (GrpcConnection::*action)()) {
-  size_t open = 0;
+void GrpcService::ForEachConnection(const std::function<void(GrpcConnection&)>& action) {
   for (Worker& worker : workers_) {
     worker.loop->Call([&] {
       for (const std::weak_ptr<GrpcConnection>& weak : worker.connections) {
-        if (const std::shared_ptr<GrpcConnection> connection = weak.lock()) {
-          ++open;
-          std::invoke(action, *connection);
-        }
+        if (const std::shared_ptr<GrpcConnection> connection = weak.lock()) action(*connection);
       }
     });
   }
-  return open;
+}
+
+void GrpcService::WaitWhileAny(Duration patience, const std::function<bool(const GrpcConnection&)>& holds) {
+  for (const Time give_up = Now() + patience; Now() < give_up; std::this_thread::sleep_for(10ms)) {
+    bool any = false;
+    ForEachConnection([&](const GrpcConnection& connection) { any = any || holds(connection); });
+    if (!any) return;
+  }
 }
 
 }  // namespace sheaf

@@ -1,6 +1,7 @@
 // The router's gRPC service (proto/sheaf/v1/lookup.proto), with reflection and health checks.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <string>
@@ -13,6 +14,16 @@
 #include "net/socket.h"
 
 namespace sheaf {
+
+struct GrpcLimits {
+  GrpcMemoryLimits memory;
+  // After between half of this and all of it, a connection's next call makes its caller dial again, and so
+  // find the routers that were added. 0 means never.
+  Duration connection_age = 2min;
+  // When the service stops: how long callers have to hear of that, and then how long their calls may take.
+  Duration notice = 1s;
+  Duration last_calls = GrpcCall::kLongestDeadline;
+};
 
 // It accepts, encrypts and judges certificates with the same code and keys as Sheaf's own port.
 class GrpcService {
@@ -29,10 +40,10 @@ class GrpcService {
 
   static Result<std::unique_ptr<GrpcService>> Start(const std::string& address, const Security& security,
                                                     int threads, const Backend& backend,
-                                                    GrpcMemoryLimits limits = {});
+                                                    const GrpcLimits& limits = {});
   GrpcService(const GrpcService&) = delete;
   GrpcService& operator=(const GrpcService&) = delete;
-  // Gives the calls in progress a second. Lookups may end later.
+  // Gives its callers notice, and waits for their calls, within the limits. Lookups may end later.
   ~GrpcService();
 
   // With the real port.
@@ -43,14 +54,17 @@ class GrpcService {
     std::shared_ptr<EventLoop> loop;
     std::vector<std::weak_ptr<GrpcConnection>> connections;  // for the loop's thread only
     Lobby<GrpcConnection> lobby;                             // likewise
+    std::unique_ptr<HandshakePacer> pacer;                   // likewise
   };
 
-  explicit GrpcService(GrpcSetting setting) : setting_(std::move(setting)) {}
+  GrpcService(const Security& security, const Backend& backend, const GrpcLimits& limits);
 
   void OnAccept(Fd socket);
-  // Returns how many were still open.
-  size_t ForEachConnection(void (GrpcConnection::*action)());
+  void ForEachConnection(const std::function<void(GrpcConnection&)>& action);
+  void WaitWhileAny(Duration patience, const std::function<bool(const GrpcConnection&)>& holds);
 
+  const GrpcLimits limits_;
+  std::atomic<bool> stopping_ = false;
   const GrpcSetting setting_;
   std::vector<Worker> workers_;
   size_t accepted_ = 0;  // for the first worker's thread only

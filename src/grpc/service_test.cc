@@ -9,6 +9,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/test_memory_limit.h"
 #include "grpc/test_caller.h"
 #include "lookup.pb.h"
 
@@ -78,10 +79,23 @@ class GrpcServiceTest : public testing::Test {
     size_t ids = 0;
     uint64_t min_version = 0;
     AnswerCallback done;
+    AnswerMemory* memory = nullptr;
 
     void Answer(uint64_t version) const { done(FakeAnswer({}, version, ids)); }
   };
 
+  GrpcServiceTest() {
+    Start({.memory = {.connection = {4 << 20}, .total = {16 << 20}}, .notice = 0s, .last_calls = 1s});
+  }
+
+  void Start(const GrpcLimits& limits) {
+    service_ = *GrpcService::Start("127.0.0.1:0", security_, 2,
+                                   {.callers = std::make_shared<Callers>(),
+                                    .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
+                                    .list = [](Time, const GrpcService::OnListed& done) { done({}, false); },
+                                    .ready = [] { return Status(); }},
+                                   limits);
+  }
   Asked Next() {
     std::unique_lock lock(mutex_);
     SHEAF_CHECK(arrived_.wait_for(lock, 2min, [&] { return !asked_.empty(); }));
@@ -95,10 +109,10 @@ class GrpcServiceTest : public testing::Test {
   void Stop() { service_.reset(); }
 
  private:
-  void OnLookup(const Request& request, uint64_t /*exact*/, AnswerCallback done,
-                const std::string& /*model*/) {
+  void OnLookup(const Request& request, uint64_t /*exact*/, AnswerCallback done, const std::string& /*model*/,
+                AnswerMemory* memory) {
     const std::lock_guard lock(mutex_);
-    asked_.push_back({request.ids.size(), request.min_version, std::move(done)});
+    asked_.push_back({request.ids.size(), request.min_version, std::move(done), memory});
     arrived_.notify_one();
   }
 
@@ -106,13 +120,7 @@ class GrpcServiceTest : public testing::Test {
   std::condition_variable arrived_;
   std::deque<Asked> asked_;
   const Security security_ = Security::Insecure({.role = Role::kRouter});
-  std::unique_ptr<GrpcService> service_ =
-      *GrpcService::Start("127.0.0.1:0", security_, 2,
-                          {.callers = std::make_shared<Callers>(),
-                           .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
-                           .list = [](Time, const GrpcService::OnListed& done) { done({}, false); },
-                           .ready = [] { return Status(); }},
-                          {.connection_bytes = 4 << 20, .total_bytes = 16 << 20});
+  std::unique_ptr<GrpcService> service_;
 };
 
 TEST_F(GrpcServiceTest, ARequestAboveTheLimitIsRefusedByItsFirstFiveBytes) {
@@ -177,8 +185,8 @@ TEST_F(GrpcServiceTest, UnreadRepliesAreBoundedAndCostOnlyTheirCaller) {
 
 TEST(Holdings, KnownGapTwoConnectionsWithTheLargestAnswersShutAThirdOut) {
   const GrpcMemoryLimits limits;
-  const auto budget = std::make_shared<MemoryBudget>(limits.total_bytes);
-  const auto connect = [&] { return std::make_shared<Holdings>(budget, limits.connection_bytes); };
+  const auto budget = std::make_shared<MemoryBudget>(limits.total);
+  const auto connect = [&] { return std::make_shared<Holdings>(budget, limits.connection); };
   Holdings::Charge first(connect());
   Holdings::Charge second(connect());
   const auto small_answer = [&] { return Holdings::Charge(connect()).Set(4 << 20).code(); };
@@ -340,6 +348,73 @@ TEST_F(GrpcServiceTest, RefusalsThatAreNeverReadDoNotPileUp) {
           FrameOf(NGHTTP2_HEADERS, NGHTTP2_FLAG_END_HEADERS, id, "\x83\x86\x84\x01\x01r");  // POST http://r/
     open = caller.SendRaw(calls);
   }
+}
+
+TEST_F(GrpcServiceTest, WhatIsNotGrpcGetsNoHttpSuccess) {
+  for (const auto& [name, value, status] : {std::tuple("content-type", "text/plain", 415),
+                                            {"content-type", "application/grpc+json", 415},
+                                            {"content-type", "application/grpc-web", 415},
+                                            {"content-type", "Application/grpc+proto; a=b", 200},
+                                            {":method", "PUT", 405},
+                                            {"grpc-timeout", "soon", 400}}) {
+    TestCaller caller(address());
+    caller.headers[name] = value;
+    const auto& call = caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest())));
+    EXPECT_EQ(call.http_status, status) << value;
+    EXPECT_EQ(call.code == GrpcCode::kOk, status == 200) << value;
+  }
+}
+
+TEST_F(GrpcServiceTest, ACompressedMessageMustNameACompressionThatIsKnown) {
+  TestCaller caller(address());
+  const std::string packed("\1\0\0\0\1x", 6);
+  EXPECT_EQ(caller.Await(caller.Start(kLookup, packed)).code, GrpcCode::kInternal);
+  caller.headers["grpc-encoding"] = "snappy";
+  EXPECT_EQ(caller.Await(caller.Start(kLookup, packed)).code, GrpcCode::kUnimplemented);
+}
+
+TEST_F(GrpcServiceTest, AnswersAreReservedWithinTheLimitOfTheMoment) {
+  TestCaller caller(address());
+  caller.Start(kLookup, LookupOf(1));
+  const Asked first = Next();
+  const int32_t id = caller.Start(kLookup, LookupOf(1));
+  const Asked second = Next();
+  ASSERT_TRUE(first.memory->Reserve(100 << 20).ok());
+  const TestMemoryLimit limit(512);
+  second.done(FakeAnswer(second.memory->Reserve(100 << 20), 1, 1));
+  EXPECT_EQ(caller.Await(id).code, GrpcCode::kResourceExhausted);
+  EXPECT_THAT(caller.Await(id).error, HasSubstr("limit of 512 MiB"));
+  EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
+}
+
+TEST_F(GrpcServiceTest, AnOldConnectionGetsNoticeAndLosesNoCallThatCrossesIt) {
+  Start({.connection_age = 2ns});
+  TestCaller caller(address());
+  const int32_t first = caller.Start(kLookup, LookupOf(1));
+  const Asked slow = Next();
+  const int32_t crossing = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(crossing)), 1U);
+  caller.AwaitGoAways(2);
+  slow.Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(first)), 1U);
+  EXPECT_THAT(caller.go_aways, ElementsAre(INT32_MAX, crossing));
+}
+
+TEST_F(GrpcServiceTest, AServiceThatStopsGivesNoticeEndsWatchesAndFinishesItsCalls) {
+  Start({.notice = 1min, .last_calls = 1min});
+  std::jthread stopper;
+  TestCaller caller(address());
+  const int32_t watch = caller.Start("/grpc.health.v1.Health/Watch", std::string(5, 0));
+  const int32_t id = caller.Start(kLookup, LookupOf(1));
+  const Asked slow = Next();
+  stopper = std::jthread([this] { Stop(); });
+  EXPECT_EQ(caller.Await(watch).code, GrpcCode::kUnavailable);
+  EXPECT_THAT(caller.calls[watch].reply, testing::EndsWith("\x08\x02"));  // NOT_SERVING
+  caller.AwaitGoAways(2);
+  EXPECT_THAT(caller.go_aways, ElementsAre(INT32_MAX, id));
+  slow.Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
 }
 
 TEST_F(GrpcServiceTest, ALookupMayEndAfterTheServiceHas) {

@@ -27,12 +27,15 @@ Result<Message> Parse(const std::string& bytes) {
 
 using HealthOf = std::function<HealthCheckResponse(const std::string& service)>;
 
-void Watch(const GrpcCall& call, const HealthOf& health_of, const std::string& service, int last_sent) {
+void Watch(const GrpcCall& call, const HealthOf& health_of, const std::atomic<bool>& stopping,
+           const std::string& service, int last_sent) {
   if (!call.open()) return;
+  const bool is_last = stopping;
   const HealthCheckResponse health = health_of(service);
   if (health.status() != last_sent) call.Send(health);
-  EventLoop::Current()->After(kHealthPeriod, [call, health_of, service, sent = health.status()] {
-    Watch(call, health_of, service, sent);
+  if (is_last) return call.Finish({Code::kUnavailable, "the router is stopping"});
+  EventLoop::Current()->After(kHealthPeriod, [call, health_of, &stopping, service, sent = health.status()] {
+    Watch(call, health_of, stopping, service, sent);
   });
 }
 
@@ -65,11 +68,12 @@ ServerReflectionResponse Reflect(const ServerReflectionRequest& asked,
 
 }  // namespace
 
-void AddHealthMethods(GrpcMethods& methods, const std::string& service, std::function<Status()> ready) {
-  const HealthOf health_of = [service, ready = std::move(ready)](const std::string& asked) {
+void AddHealthMethods(GrpcMethods& methods, const std::string& service, std::function<Status()> ready,
+                      const std::atomic<bool>& stopping) {
+  const HealthOf health_of = [service, &stopping, ready = std::move(ready)](const std::string& asked) {
     HealthCheckResponse health;
     health.set_status(!asked.empty() && asked != service ? HealthCheckResponse::SERVICE_UNKNOWN
-                      : ready().ok()                     ? HealthCheckResponse::SERVING
+                      : !stopping && ready().ok()        ? HealthCheckResponse::SERVING
                                                          : HealthCheckResponse::NOT_SERVING);
     return health;
   };
@@ -85,9 +89,9 @@ void AddHealthMethods(GrpcMethods& methods, const std::string& service, std::fun
   };
   constexpr size_t kLongestWatchRequest = 1024;  // since the call keeps it
   methods["/grpc.health.v1.Health/Watch"] = {
-      .serve = [health_of](const GrpcCall& call, const std::string& message) -> Status {
+      .serve = [health_of, &stopping](const GrpcCall& call, const std::string& message) -> Status {
         SHEAF_ASSIGN(const auto asked, Parse<HealthCheckRequest>(message));
-        Watch(call, health_of, asked.service(), HealthCheckResponse::UNKNOWN);
+        Watch(call, health_of, stopping, asked.service(), HealthCheckResponse::UNKNOWN);
         return {};
       },
       .max_request_bytes = kLongestWatchRequest};

@@ -24,6 +24,7 @@ class TestCaller {
     std::string reply;
     std::optional<GrpcCode> code;
     std::string error;
+    int http_status = 0;
   };
 
   explicit TestCaller(const std::string& address)
@@ -32,6 +33,7 @@ class TestCaller {
     nghttp2_session_callbacks_new(&table);
     nghttp2_session_callbacks_set_on_header_callback(table, OnHeader);
     nghttp2_session_callbacks_set_on_data_chunk_recv_callback(table, OnData);
+    nghttp2_session_callbacks_set_on_frame_recv_callback(table, OnFrame);
     nghttp2_option* options = nullptr;
     nghttp2_option_new(&options);
     nghttp2_option_set_no_auto_window_update(options, 1);
@@ -45,12 +47,18 @@ class TestCaller {
   ~TestCaller() { nghttp2_session_del(session_); }
 
   int32_t Start(std::string path, std::string request, bool ends = true) {
-    std::vector<std::pair<std::string, std::string>> fields = {
-        {":method", "POST"},        {":scheme", "http"},     {":authority", "router"},
-        {":path", std::move(path)}, {"grpc-timeout", "10S"}, {"note", " gRPC allows spaces at the ends "}};
+    std::map<std::string, std::string> fields = {{":method", "POST"},
+                                                 {":scheme", "http"},
+                                                 {":authority", "router"},
+                                                 {":path", std::move(path)},
+                                                 {"grpc-timeout", "10S"},
+                                                 {"note", " gRPC allows spaces at the ends "},
+                                                 {"content-type", "application/grpc"}};
+    for (const auto& [name, value] : headers) fields[name] = value;
     std::vector<nghttp2_nv> pairs;
     pairs.reserve(fields.size());
-    for (auto& [name, value] : fields) {
+    std::vector<std::pair<std::string, std::string>> sorted(fields.begin(), fields.end());
+    for (auto& [name, value] : sorted) {
       pairs.push_back({reinterpret_cast<uint8_t*>(name.data()), reinterpret_cast<uint8_t*>(value.data()),
                        name.size(), value.size(), NGHTTP2_NV_FLAG_NONE});
     }
@@ -87,6 +95,9 @@ class TestCaller {
     while (!calls.at(id).code && Receive()) Send();
     return calls.at(id);
   }
+  void AwaitGoAways(size_t count) {
+    while (go_aways.size() < count && Receive()) Send();
+  }
   // From now on, only a call's own window holds its answer back.
   void WidenConnection() {
     nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, 1 << 30);
@@ -103,6 +114,8 @@ class TestCaller {
     for (bool open = true; open;) open = Receive();
   }
 
+  std::map<std::string, std::string> headers;  // for later calls, beside or in place of the usual ones
+  std::vector<int32_t> go_aways;               // the last call that each allows
   std::map<int32_t, Call> calls;
   std::vector<int32_t> ended;  // in the order of their outcomes
 
@@ -147,10 +160,17 @@ class TestCaller {
     Call& call = self.calls.at(frame->hd.stream_id);
     const std::string field(name, name + name_size);
     const std::string text(value, value + value_size);
+    if (field == ":status") call.http_status = std::stoi(text);
     if (field == "grpc-message") call.error = text;
     if (field != "grpc-status") return 0;
     call.code = static_cast<GrpcCode>(std::stoi(text));
     self.ended.push_back(frame->hd.stream_id);
+    return 0;
+  }
+
+  static int OnFrame(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* user) {
+    if (frame->hd.type == NGHTTP2_GOAWAY)
+      static_cast<TestCaller*>(user)->go_aways.push_back(frame->goaway.last_stream_id);
     return 0;
   }
 

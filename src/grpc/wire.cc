@@ -14,7 +14,6 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kPrefixBytes = 5;  // whether it is compressed, then its size
 constexpr size_t kMaxErrorTextBytes = 1024;
 
 // Returns whether `to` has reached `size`.
@@ -42,6 +41,7 @@ GrpcCode GrpcCodeOf(Code code) {
     case Code::kDeadlineExceeded:
       return GrpcCode::kDeadlineExceeded;
     case Code::kOverloaded:
+    case Code::kNoSpace:
       return GrpcCode::kResourceExhausted;
     case Code::kVersionUnavailable:
       return GrpcCode::kFailedPrecondition;
@@ -74,31 +74,44 @@ std::optional<Duration> ParseGrpcTimeout(std::string_view text) {
   constexpr std::array<Duration, kLetters.size()> kUnits = {1h, 1min, 1s, 1ms, 1us, 1ns};
   const size_t unit = text.empty() ? std::string_view::npos : kLetters.find(text.back());
   if (unit == std::string_view::npos) return std::nullopt;
-  uint32_t count = 0;
+  uint64_t count = 0;
   const auto [end, error] = std::from_chars(text.data(), &text.back(), count);
   if (error != std::errc() || end != &text.back()) return std::nullopt;
-  return std::min<int64_t>(count, 1h / kUnits[unit]) * kUnits[unit];
+  return static_cast<int64_t>(std::min<uint64_t>(count, 1h / kUnits[unit])) * kUnits[unit];
+}
+
+void WriteGrpcPrefix(std::byte* to, size_t message_bytes) {
+  Store(to, uint8_t{0});
+  Store(to + 1, htonl(message_bytes));
 }
 
 Bytes FrameGrpcMessage(const google::protobuf::MessageLite& message) {
   const size_t size = message.ByteSizeLong();
-  Buffer framed(kPrefixBytes + size);
-  Store(framed.data(), uint8_t{0});
-  Store(framed.data() + 1, htonl(size));
-  message.SerializeWithCachedSizesToArray(framed.as<uint8_t>(kPrefixBytes));
+  Buffer framed(kGrpcPrefixBytes + size);
+  WriteGrpcPrefix(framed.data(), size);
+  message.SerializeWithCachedSizesToArray(framed.as<uint8_t>(kGrpcPrefixBytes));
   return std::move(framed).Freeze();
 }
 
 Result<std::optional<std::string>> GrpcMessageReader::Read(std::string_view& input) {
-  if (!FillUp(prefix_, kPrefixBytes, input)) return std::optional<std::string>();
+  if (!FillUp(prefix_, kGrpcPrefixBytes, input)) return std::optional<std::string>();
   const size_t size = ntohl(Load<uint32_t>(AsBytes(prefix_).data() + 1));
   if (size > max_bytes_) return TooLarge();
+  SHEAF_TRY(MakeRoom(body_, std::min(size, body_.size() + input.size()), size, 0));
   if (!FillUp(body_, size, input)) return std::optional<std::string>();
   std::string message = std::exchange(body_, {});
   if (const bool packed = std::exchange(prefix_, {})[0] != 0; packed) {
     SHEAF_ASSIGN(message, Unpack(std::move(message)));
   }
   return std::optional(std::move(message));
+}
+
+Status GrpcMessageReader::MakeRoom(std::string& text, size_t needed, size_t most, size_t beside) const {
+  if (needed <= text.capacity()) return {};
+  const size_t capacity = std::clamp(2 * text.capacity(), needed, most);
+  if (hold_) SHEAF_TRY(hold_(beside + text.size() + capacity));
+  text.reserve(capacity);
+  return {};
 }
 
 Status GrpcMessageReader::TooLarge() const {
@@ -120,6 +133,7 @@ Result<std::string> GrpcMessageReader::Unpack(std::string packed) const {
     stream.avail_out = piece.size();
     outcome = inflate(&stream, Z_NO_FLUSH);
     if (stream.total_out > max_bytes_) return TooLarge();
+    SHEAF_TRY(MakeRoom(message, stream.total_out, max_bytes_, packed.size()));
     message.append(piece.data(), stream.next_out);
   }
   if (outcome == Z_STREAM_END && stream.avail_in == 0) return message;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -36,12 +37,16 @@ std::string EscapeGrpcMessage(std::string_view text);
 // Of the grpc-timeout header, and at most an hour. Nothing if it is malformed.
 std::optional<Duration> ParseGrpcTimeout(std::string_view text);
 
+inline constexpr size_t kGrpcPrefixBytes = 5;  // whether a message is compressed, then its size
+void WriteGrpcPrefix(std::byte* to, size_t message_bytes);
 Bytes FrameGrpcMessage(const google::protobuf::MessageLite& message);
 
 // Cuts a call's bytes into messages. It never holds, or unpacks, more than the limit.
 class GrpcMessageReader {
  public:
-  explicit GrpcMessageReader(size_t max_bytes) : max_bytes_(max_bytes) {}
+  // `hold` is told what the message is about to take in memory, and may refuse it.
+  explicit GrpcMessageReader(size_t max_bytes, std::function<Status(size_t)> hold = nullptr)
+      : max_bytes_(max_bytes), hold_(std::move(hold)) {}
 
   // Consumes `input` as far as the next message's end, and gives that message if it is complete. kTooLarge
   // as soon as its size is known. A failure is final.
@@ -49,10 +54,12 @@ class GrpcMessageReader {
   size_t buffered() const { return prefix_.size() + body_.size(); }
 
  private:
+  Status MakeRoom(std::string& text, size_t needed, size_t most, size_t beside) const;
   Status TooLarge() const;
   Result<std::string> Unpack(std::string packed) const;
 
   size_t max_bytes_;
+  std::function<Status(size_t)> hold_;
   std::string prefix_;
   std::string body_;
 };

@@ -22,6 +22,7 @@ namespace {
 constexpr size_t kMaxPiecesPerWrite = 64;
 constexpr size_t kTlsReadBytes = size_t{256} << 10;
 constexpr size_t kHandshakeReadBytes = size_t{16} << 10;
+constexpr MemoryPart kMostUnreadRows{.most_bytes = size_t{128} << 20, .one_in = 16};
 constexpr Rights kBulkRights = kPublishRight | kNodeRight;
 constexpr uint64_t kLongestReviewS = 10;
 constexpr Duration kHandshakeTimeout = 30s;
@@ -82,6 +83,7 @@ Status Connection::Begin(Fd socket) try {
     socket_ = std::move(socket);
     keys_ = security_.keys();
     handshaking_ = keys_ != nullptr;
+    if (!handshaking_) share_.Join(handlers_.bulk_budget);
     if (handshaking_) {
       SHEAF_ASSIGN(tls_, TlsStream::Start(keys_->context.get(), accepted_));
     }
@@ -276,7 +278,7 @@ Status Connection::AdvanceHandshake() {
     if (!done.ok() || !*done) return done.status();
     handshaking_ = false;
     peer_grant_ = tls_->peer();
-    if ((peer_rights() & kBulkRights) == 0) share_.Join(handlers_.budget);
+    share_.Join((peer_rights() & kBulkRights) == 0 ? handlers_.budget : handlers_.bulk_budget);
   }
   if (accepted_) return {};
   if ((peer_rights() & (kRouterRight | kControllerRight)) == 0)
@@ -301,8 +303,8 @@ Status Connection::AwaitRest(size_t frame_bytes) {
   if (frame_bytes == awaited_bytes_) return {};
   const std::lock_guard lock(mutex_);
   awaited_bytes_ = frame_bytes;
-  if (!share_.Hold(awaited_bytes_ + unsent_bytes_))
-    return Error(Code::kOverloaded, "too many large messages are unfinished");
+  if (const Status held = share_.TryHold(awaited_bytes_ + unsent_bytes_); !held.ok())
+    return held.Within("too many large messages are unfinished");
   has_received_ = true;
   if (share_.is_counted() && !std::exchange(watches_for_stall_, true)) {
     has_flushed_ = true;
@@ -372,6 +374,13 @@ void Connection::MoveTo(EventLoop& loop) {
 
 bool Connection::Congested() const {
   return accepted_ && (unsent_bytes_ > kMaxUnsentBytes || borrowed_bytes_ > kMaxBorrowedBytes);
+}
+
+Status Connection::CheckRoomToQueue(size_t bytes) const {
+  // Calls that were read before the connection paused are still being answered.
+  if (const size_t unsent = unsent_bytes(); unsent > kMostUnreadRows.bytes() + kMaxUnsentBytes)
+    return Error(Code::kOverloaded, "this connection has ", unsent >> 20, " MiB of unread replies");
+  return share_.CheckRoom(bytes, /*is_large=*/unsent_bytes() > 0);
 }
 
 bool Connection::PauseIfCongested() {
@@ -491,7 +500,7 @@ void Connection::Emit(const Bytes& bytes) {
 }
 
 void Connection::Queue(Bytes bytes) {
-  if (!share_.Hold(awaited_bytes_ + unsent_bytes_ + bytes.size())) return Abort();
+  if (!share_.TryHold(awaited_bytes_ + unsent_bytes_ + bytes.size()).ok()) return Abort();
   unsent_bytes_ += bytes.size();
   unsent_.push_back(std::move(bytes));
   if (share_.is_counted() && !std::exchange(watches_for_stall_, true))

@@ -52,6 +52,8 @@ class Connection final : public EventLoop::Watcher,
     // Optional: covers a caller's unfinished frame and unread replies, unless it may publish or is a node. A
     // connection that would overdraw it is closed, and so is one that stalls while it is short.
     std::shared_ptr<MemoryBudget> budget;
+    // Optional: the same for the other callers.
+    std::shared_ptr<MemoryBudget> bulk_budget;
   };
 
   // The longest payload from a caller that may neither publish nor act as a node. The largest read call fits.
@@ -73,6 +75,9 @@ class Connection final : public EventLoop::Watcher,
   void SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off = false);
   Health health() const { return accepted_ ? security_.identity().health() : Health::kServing; }
   size_t unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
+  bool is_backlogged() const { return unsent_bytes() > kMaxUnsentBytes; }
+  // kOverloaded if a reply with so many bytes of rows should give way to that error.
+  Status CheckRoomToQueue(size_t bytes) const;
   // Counts a received payload towards back-pressure, from a handler, until it is returned from any thread.
   void Borrow(size_t bytes) { borrowed_bytes_.fetch_add(bytes + kLoanOverhead); }
   void Return(size_t bytes);

@@ -70,6 +70,11 @@ Responder::Responder(Connection& connection, const Frame& request)
 
 void Responder::Send(const Payload& payload) const {
   if (const Status fits = payload.CheckSize(); !fits.ok()) return Fail(fits);
+  const size_t bytes = payload.bytes.size();
+  if ((bytes > MemoryBudget::kFreeBytes || (bytes > 0 && loan_->connection->unsent_bytes() > 0)) &&
+      loan_->header.type == kShardCall) {
+    if (const Status fits = loan_->connection->CheckRoomToQueue(bytes); !fits.ok()) return Fail(fits);
+  }
   loan_->connection->Send(loan_->header.type, loan_->header.call, payload, Code::kOk, loan_->was_cut_off);
 }
 
@@ -77,6 +82,8 @@ void Responder::Fail(const Status& error) const {
   if (loan_->header.type == kShardCall) loan_->connection->meter().NoteRefusal(error);
   loan_->connection->SendError(loan_->header.type, loan_->header.call, error, loan_->was_cut_off);
 }
+
+bool Responder::is_backlogged() const { return loan_->connection->is_backlogged(); }
 
 Rights Responder::rights() const { return loan_->rights; }
 
@@ -191,7 +198,8 @@ void Server::OnAccept(Fd socket) {
                                             {Code::kPermissionDenied, refusal.why});
           },
       .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); },
-      .budget = budget_};
+      .budget = budget_,
+      .bulk_budget = bulk_budget_};
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
   if (!accepted.ok()) return LogWarning("dropped a caller: ", accepted.status());
   peer->connection = *accepted;

@@ -38,6 +38,8 @@ class Responder {
   // Success is an Empty message.
   void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
 
+  // Whether so many replies are unread that the server takes no more of the connection's requests.
+  bool is_backlogged() const;
   Rights rights() const;
   // Fails if the caller's limit is 0.
   Status CheckNotBarred() const;
@@ -66,7 +68,7 @@ class Server {
   // A message that any right allows is refused beyond this, so that decoding it costs little.
   static constexpr size_t kMaxOpenMessageBytes = size_t{256} << 10;
   // See Connection::Handlers::budget.
-  static constexpr size_t kReadersBudgetBytes = size_t{256} << 20;
+  static constexpr MemoryPart kReadersBudget{.most_bytes = size_t{256} << 20, .one_in = 4};
 
   using Handler = std::function<void(Bytes payload, Responder responder)>;
 
@@ -126,7 +128,8 @@ class Server {
   EventLoop& loop_;
   Security security_;
   std::unordered_map<uint16_t, Route> routes_;
-  std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>(kReadersBudgetBytes);
+  std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>(kReadersBudget);
+  std::shared_ptr<MemoryBudget> bulk_budget_ = std::make_shared<MemoryBudget>();
   std::shared_ptr<Callers> callers_;
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then

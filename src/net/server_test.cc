@@ -263,7 +263,7 @@ TEST_F(SecuredTest, ACallerThatHoldsTheReadersBudgetAndReadsNothingIsDropped) {
                                                             RandomBytes(32 << 20));
                                           },
                                       .on_close = [&](const Status& why) { dropped.set_value(why); },
-                                      .budget = std::make_shared<MemoryBudget>(1 << 20)};
+                                      .budget = std::make_shared<MemoryBudget>(MemoryPart{1 << 20})};
   const auto listener = *Listener::Open(serving, "127.0.0.1:0", [&](Fd socket) {
     EXPECT_TRUE(
         Connection::Accept(serving, std::move(socket), SecurityOf(certificates_, "node"), handlers).ok());

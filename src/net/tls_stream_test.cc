@@ -216,7 +216,7 @@ TEST_F(StockTlsTest, UnfinishedFramesOfManyReadersShareOneBudgetAndSmallCallsGoO
     EXPECT_EQ(client.ReadFrame(), small);
     return client;
   };
-  for (size_t i = 0; i <= Server::kReadersBudgetBytes / Connection::kMaxReaderPayloadBytes; ++i)
+  for (size_t i = 0; i <= Server::kReadersBudget.bytes() / Connection::kMaxReaderPayloadBytes; ++i)
     begin_large_frame();
   EXPECT_EQ(begin_large_frame().Read(1), "");
 

@@ -218,8 +218,9 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
 }
 
 void Router::Lookup(const Request& request, uint64_t exact_version, AnswerCallback done,
-                    const std::string& model) {
+                    const std::string& model, AnswerMemory* memory) {
   PendingLookup lookup(request, Now(), nullptr);
+  lookup.memory = memory;
   lookup.exact.number = exact_version;
   lookup.if_current = exact_version == 0;
   lookup.names_model = true;

@@ -36,7 +36,7 @@ class Router {
 
   // Any thread. For callers that name tables, and have no engine of their own; `exact_version` may be 0.
   void Lookup(const Request& request, uint64_t exact_version, AnswerCallback done,
-              const std::string& model = kDefaultModelName);
+              const std::string& model = kDefaultModelName, AnswerMemory* memory = nullptr);
   // Any thread. Each model's view, as far as the router has them.
   std::vector<std::shared_ptr<const View>> Views();
   using OnListed = std::function<void(std::vector<std::shared_ptr<const View>>, bool in_doubt)>;

@@ -25,6 +25,9 @@ Status RunRouter(const ConfigFile& file) {
   // Threads that wake each other would otherwise be put on one processor, while another stands idle.
   if (engine.threads == std::ssize(AllowedCpus())) engine.cpus = AllowedCpus();
   const std::string grpc_listen = file.String("grpc_listen");
+  GrpcLimits grpc_limits;
+  grpc_limits.connection_age =
+      1s * file.Integer("grpc_connection_age_s", grpc_limits.connection_age / 1s, 0, 24h / 1s);
   if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kRouter));
@@ -53,7 +56,8 @@ Status RunRouter(const ConfigFile& file) {
                                           {.callers = router.callers(),
                                            .lookup = std::bind_front(&Router::Lookup, &router),
                                            .list = std::bind_front(&Router::List, &router),
-                                           .ready = ready}));
+                                           .ready = ready},
+                                          grpc_limits));
   }
   SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   LogInfo("router ", node.name, " listens on ", router.address());

@@ -30,17 +30,28 @@ class LargeCalls {
     return waiting_.size() == 1;
   }
 
-  // Returns whether another round is needed.
+  // Returns whether another round is needed. A call for which `serve` returns false waits for Unblock().
   template <class Serve>
   bool ServeRound(const Serve& serve) {
-    do {
-      const auto [call, ids] = std::move(waiting_.front());
+    while (!waiting_.empty()) {
+      auto [call, ids] = std::move(waiting_.front());
       waiting_.pop_front();
+      if (!serve(call)) {
+        blocked_.emplace_back(std::move(call), ids);
+        continue;
+      }
       others_ids_ -= std::min(others_ids_, ids);
-      serve(call);
-    } while (others_ids_ > 0 && !waiting_.empty());
+      if (others_ids_ == 0) break;
+    }
     return !waiting_.empty();
   }
+  // Returns whether a round must be arranged.
+  bool Unblock() {
+    const bool was_empty = waiting_.empty();
+    for (; !blocked_.empty(); blocked_.pop_back()) waiting_.push_front(std::move(blocked_.back()));
+    return was_empty && !waiting_.empty();
+  }
+  bool has_blocked() const { return !blocked_.empty(); }
   bool empty() const { return waiting_.empty(); }
 
  private:
@@ -48,6 +59,7 @@ class LargeCalls {
   static constexpr size_t kMemory = 64;      // calls
 
   std::deque<std::pair<Call, size_t>> waiting_;
+  std::deque<std::pair<Call, size_t>> blocked_;
   size_t recent_ids_ = 0;  // of the last kMemory calls
   size_t others_ids_ = 0;  // since the last round
 };

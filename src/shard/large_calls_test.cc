@@ -28,13 +28,31 @@ TEST(LargeCalls, ARoundServesOneOrAsMuchAsTheSmallOnesHad) {
   LargeCalls<int> calls;
   for (int call = 0; call < 5; ++call) EXPECT_EQ(calls.PutOff(call, 5000), call == 0);
   std::vector<int> served;
-  const auto serve = [&](int call) { served.push_back(call); };
+  const auto serve = [&](int call) {
+    served.push_back(call);
+    return true;
+  };
   EXPECT_TRUE(calls.ServeRound(serve));
   EXPECT_THAT(served, ElementsAre(0));
   for (int i = 0; i < 150; ++i) ASSERT_FALSE(calls.IsLarge(100));
   EXPECT_TRUE(calls.ServeRound(serve));
   EXPECT_THAT(served, ElementsAre(0, 1, 2, 3));
   EXPECT_FALSE(calls.ServeRound(serve));
+}
+
+TEST(LargeCalls, ThoseOfABackloggedConnectionWaitInOrderAndHoldNoOtherUp) {
+  LargeCalls<int> calls;
+  for (int call = 0; call < 3; ++call) calls.PutOff(call, 5000);
+  std::vector<int> served;
+  int least = 2;
+  const auto serve = [&](int call) {
+    if (call >= least) served.push_back(call);
+    return call >= least;
+  };
+  EXPECT_FALSE(calls.ServeRound(serve));
+  least = 0;
+  for (bool more = calls.Unblock(); more;) more = calls.ServeRound(serve);
+  EXPECT_THAT(served, ElementsAre(2, 0, 1));
 }
 
 // The calls are all handed over in one turn. The node has no rows, so each reply is a refusal.

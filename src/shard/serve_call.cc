@@ -32,9 +32,23 @@ void Serve(const Call& call) {
   responder.Finish(std::move(reply));
 }
 
+// Its connection was read before the replies piled up, so back-pressure has not held it back.
+bool ServeUnlessBacklogged(const Call& call) {
+  if (call.responder.is_backlogged()) return false;
+  Serve(call);
+  return true;
+}
+
 void ServeLargeCallsAfterThisTurn() {
+  static constexpr Duration kBacklogPause = 2ms;
   EventLoop::Current()->Defer([] {
-    if (large_calls.ServeRound(Serve)) EventLoop::Current()->Post(ServeLargeCallsAfterThisTurn);
+    const bool had_blocked = large_calls.has_blocked();
+    if (large_calls.ServeRound(ServeUnlessBacklogged))
+      EventLoop::Current()->Post(ServeLargeCallsAfterThisTurn);
+    if (had_blocked || !large_calls.has_blocked()) return;
+    EventLoop::Current()->After(kBacklogPause, [] {
+      if (large_calls.Unblock()) ServeLargeCallsAfterThisTurn();
+    });
   });
 }
 
