@@ -37,6 +37,8 @@ RowCopier::RowCopier(const RowRef* refs, const RefSource* sources, uint8_t* used
     const std::byte* row = std::exchange(coming[i % kRowsAhead], sources[SourceOf(later)].RowAt(later));
     PrefetchBytes(coming[(i + ahead) % kRowsAhead], fetched_bytes);
     PrefetchBytes<Cache::kFirst>(coming[(i + (ahead / 2)) % kRowsAhead], fetched_bytes);
+    // A quiet caller's memory is cold too.
+    for (size_t at = 0; at < fetched_bytes; at += kCacheLineBytes) Prefetch(out, (ahead * stride) + at);
     used[SourceOf(refs[i])] = 1;
     std::memcpy(out, row, row_bytes);
     out += stride;
