@@ -50,15 +50,8 @@ class Bytes::Pool {
     taken.Empty();
   }
 
- private:
-  static constexpr size_t kSmallest = 256;
-  static constexpr size_t kLargestPooled = size_t{8} << 20;
-  static constexpr MemoryPart kThreadPart{.most_bytes = size_t{64} << 20, .one_in = 128};
-  static constexpr MemoryPart kCommonPart{.most_bytes = size_t{256} << 20, .one_in = 32};
-
-  explicit constexpr Pool(size_t most_bytes) noexcept : most_bytes_(most_bytes) {}
-
   static Pool& OfThisThread() {
+    if (lent != nullptr) return *lent;
     struct Owner {
       ~Owner() {
         gone = true;
@@ -69,6 +62,16 @@ class Bytes::Pool {
     static thread_local Owner owner;
     return owner.pool;
   }
+
+  static inline constinit thread_local Pool* lent = nullptr;
+
+ private:
+  static constexpr size_t kSmallest = 256;
+  static constexpr size_t kLargestPooled = size_t{8} << 20;
+  static constexpr MemoryPart kThreadPart{.most_bytes = size_t{64} << 20, .one_in = 128};
+  static constexpr MemoryPart kCommonPart{.most_bytes = size_t{256} << 20, .one_in = 32};
+
+  explicit constexpr Pool(size_t most_bytes) noexcept : most_bytes_(most_bytes) {}
 
   static Block* Allocate(size_t capacity) {
     void* memory = ::operator new(sizeof(Block) + capacity, std::align_val_t{kCacheLineBytes});
@@ -113,6 +116,12 @@ Bytes::Block* Bytes::Obtain(size_t size) { return Pool::Take(size); }
 void Bytes::Recycle(Block* block) { Pool::Give(block); }
 
 void Bytes::EmptyPool() { Pool::EmptyOwnAndCommon(); }
+
+Bytes::Pool& Bytes::OwnPool() { return Pool::OfThisThread(); }
+
+Bytes::PoolLoan::PoolLoan(Pool& pool) : before_(std::exchange(Pool::lent, &pool)) {}
+
+Bytes::PoolLoan::~PoolLoan() { Pool::lent = before_; }
 
 Bytes Bytes::Copy(ByteSpan bytes) {
   Buffer buffer(bytes.size());

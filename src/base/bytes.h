@@ -56,6 +56,21 @@ class Bytes {
   // Frees the blocks that are kept for reuse by the calling thread, or by any.
   static void EmptyPool();
 
+  class Pool;
+  // The calling thread's blocks for reuse. It lasts as long as the thread.
+  static Pool& OwnPool();
+  // While it lives, the calling thread uses another's pool, whose owner must not use Bytes meanwhile.
+  class PoolLoan {
+   public:
+    explicit PoolLoan(Pool& pool);
+    PoolLoan(const PoolLoan&) = delete;
+    PoolLoan& operator=(const PoolLoan&) = delete;
+    ~PoolLoan();
+
+   private:
+    Pool* const before_;
+  };
+
   const std::byte* data() const { return data_; }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }
@@ -73,7 +88,6 @@ class Bytes {
  private:
   friend class Buffer;
 
-  class Pool;
   struct alignas(kCacheLineBytes) Block {
     std::atomic<uint32_t> references;
     size_t capacity;

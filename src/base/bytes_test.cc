@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <sanitizer/asan_interface.h>
 
+#include <thread>
+
 #include "base/sanitizers.h"
 
 namespace sheaf {
@@ -40,6 +42,24 @@ TEST(BytesTest, IsExtendedInPlaceOnlyWhereNoOtherSliceCouldSeeIt) {
   bytes = bytes.Slice(1, 2);
   EXPECT_TRUE(extend(bytes).empty());
   EXPECT_TRUE(extend({}).empty());
+}
+
+TEST(BytesTest, ABlockTakenUnderALoanIsTheLendersAndGoesBackToIt) {
+  Bytes::EmptyPool();
+  const std::byte* const own = Buffer(1000).data();
+  Buffer taken;
+  std::thread([&taken, &pool = Bytes::OwnPool()] {
+    {
+      const Bytes::PoolLoan loan(pool);
+      taken = Buffer(1000);
+    }
+    EXPECT_NE(&Bytes::OwnPool(), &pool);
+  }).join();
+  if (kAddressSanitizer) return;  // nothing is pooled
+  EXPECT_EQ(taken.data(), own);
+  taken = Buffer();
+  std::thread([own] { EXPECT_NE(Buffer(1000).data(), own); }).join();
+  EXPECT_EQ(Buffer(1000).data(), own);
 }
 
 }  // namespace

@@ -24,7 +24,9 @@ Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<Event
           if (thread_log_hook != nullptr) (*thread_log_hook)(level, text);
         });
       }),
-      parts_(std::make_unique<Parts>(*this, host, views, options)) {}
+      parts_(std::make_unique<Parts>(*this, host, views, options)) {
+  loop_->Post([this] { pool_ = &Bytes::OwnPool(); });
+}
 
 Worker::~Worker() { Stop(); }
 
@@ -56,6 +58,7 @@ bool Worker::StartHere(std::vector<PendingLookup>& lookups) {
   if (lookups.size() != 1 || lookups.front().admitted_bytes > kMostBytes) return false;
   return loop_->Borrow([&] {
     if (!parts_) return Start(std::move(lookups));
+    const Bytes::PoolLoan loan(*pool_);
     parts_->links.Prefetch();
     const ThreadLogHook* const callers_hook = std::exchange(thread_log_hook, &log_on_loop_);
     RowFinder::lent = &callers_finder_;

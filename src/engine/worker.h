@@ -76,6 +76,7 @@ class Worker final : private Links::Owner {
   bool advance_is_deferred_ = false;
   bool has_heard_ = false;  // from some peer, in this turn
   RowFinder callers_finder_;
+  Bytes::Pool* pool_ = nullptr;  // the thread's
   Time tick_at_ = kNever;
   EventLoop::Timer timer_;
 };
