@@ -71,6 +71,19 @@ class Bytes {
     Pool* const before_;
   };
 
+  // Puts a large, short-lived object in a recycled block.
+  template <class T>
+  struct Allocator {
+    using value_type = T;  // NOLINT(readability-identifier-naming)
+
+    Allocator() = default;
+    template <class Other>
+    explicit Allocator(const Allocator<Other>& /*other*/) {}
+    T* allocate(size_t count) { return reinterpret_cast<T*>(Obtain(count * sizeof(T)) + 1); }
+    void deallocate(T* memory, size_t /*count*/) { Recycle(reinterpret_cast<Block*>(memory) - 1); }
+    bool operator==(const Allocator&) const = default;
+  };
+
   const std::byte* data() const { return data_; }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

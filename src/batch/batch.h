@@ -80,6 +80,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   void MarkInDoubt(size_t member);
 
   const VersionRoutes& version() const { return *version_; }
+  // For its owner's small arrays, which must go before the batch does.
+  std::pmr::memory_resource* memory() { return memory_.get(); }
 
  private:
   static constexpr uint32_t kNone = ~uint32_t{0};
@@ -150,7 +152,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   const VersionPtr version_;
   const std::shared_ptr<const HotCache> cache_;
   const uint16_t flags_;
-  FlatMemory<size_t{12} << 10> memory_;  // enough for a lookup of forty tables and a dozen calls
+  FlatMemory<size_t{15} << 10> memory_;  // enough for a lookup of forty tables and a dozen calls
   std::pmr::vector<Member*> members_{memory_.get()};
   std::pmr::vector<Piece> pieces_{memory_.get()};
   std::pmr::vector<Part> parts_{memory_.get()};

@@ -25,7 +25,8 @@ PendingBatch::PendingBatch(const BatchContext& context, VersionPtr version,
                            std::shared_ptr<const HotCache> cache, uint16_t flags)
     : context_(context),
       flags_(flags),
-      batch_(std::make_shared<Batch>(std::move(version), std::move(cache), flags)) {}
+      batch_(std::allocate_shared<Batch>(Bytes::Allocator<Batch>(), std::move(version), std::move(cache),
+                                         flags)) {}
 
 PendingBatch::~PendingBatch() {
   for (Call& call : calls_) context_.caller.Cancel(call);

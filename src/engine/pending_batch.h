@@ -159,7 +159,7 @@ class PendingBatch {
   const BatchContext& context_;
   const uint16_t flags_;
   const std::shared_ptr<Batch> batch_;
-  std::vector<Entry> entries_;
+  std::pmr::vector<Entry> entries_{batch_->memory()};
   size_t members_ = 0;
   size_t waiting_ = 0;
   Time earliest_deadline_ = kNever;
@@ -171,8 +171,8 @@ class PendingBatch {
   Duration patience_{};
   size_t router_turn_ = 0;
   std::shared_ptr<const Candidates> candidates_;
-  std::vector<Call> calls_;          // as numbered by the batch
-  std::vector<uint32_t> unstarted_;  // the next is last
+  std::pmr::vector<Call> calls_{batch_->memory()};          // as numbered by the batch
+  std::pmr::vector<uint32_t> unstarted_{batch_->memory()};  // the next is last
   std::list<Call> questions_;
   HedgedCaller::Siblings siblings_;
   size_t bytes_awaited_ = 0;
