@@ -20,6 +20,8 @@ ossl_lib_ctx_st* sheaf::WideCipherContext() { return nullptr; }
 #include <new>
 #include <utility>
 
+#include "base/cpu.h"
+
 namespace sheaf {
 namespace {
 
@@ -90,6 +92,7 @@ template <bool kSealing>
 int Init(void* state, const uint8_t* key, size_t key_bytes, const uint8_t* nonce, size_t nonce_bytes,
          const OSSL_PARAM* parameters) {
   Cipher& cipher = *static_cast<Cipher*>(state);
+  PrefetchBytes(state, sizeof(Cipher));  // a quiet connection's keys are cold
   if ((key != nullptr && key_bytes != kKeyBytes) || (nonce != nullptr && nonce_bytes != kNonceBytes))
     return 0;
   cipher.sealing = kSealing;
