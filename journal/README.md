@@ -16,6 +16,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/engine/lookup_queue.h` | Stands |
 | [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Open |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/engine/worker.h` | Stands |
+| [a-rankers-cold-memory](a-rankers-cold-memory.md) | 2027-01-09 | The output is fetched ahead, and a caller borrows the worker's buffers. | `src/batch/row_copier.h`, `src/base/bytes.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
 | [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
 | [connection-storms](connection-storms.md) | 2027-01-09 | Storms are measured. Dialling in turn softens one, and does not end it. | `bench/fleet.h` | Open |
