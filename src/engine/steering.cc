@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "model/call_cost.h"
+
 namespace sheaf {
 namespace {
 
@@ -22,10 +24,20 @@ void Steering::SetRoutes(const Routes& routes) {
   first_refusal_.clear();
   routers_lack_since_.clear();
   const VersionPtr was_newest = std::exchange(newest_, routes.Newest());
-  if (!options_.is_automatic || !newest_) return;
+  if (!newest_) return;
+  if (!gathering_ && (options_.all_lanes ? newest_->manifest().plan.split() : options_.is_automatic))
+    gathering_.emplace(turn_);
+  if (!options_.is_automatic) return;
   if (!was_newest || was_newest->manifest().plan != newest_->manifest().plan)
     detour_.emplace(Mix(turn_) + options_.thread);
-  if (!options_.all_lanes && !gathering_) gathering_.emplace(turn_);
+}
+
+bool Steering::GathersOn(uint32_t shard) const {
+  if (!gathering_ || gathering_->IsSpread(shard)) return false;
+  if (!options_.all_lanes) return true;
+  if (!newest_) return false;
+  const Plan& plan = newest_->manifest().plan;
+  return IsSparse(plan, Placement(plan, {.laned = true}).CopyOn(shard).has_value());
 }
 
 void Steering::Advance(bool sees_overload, Time now) {

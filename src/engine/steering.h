@@ -17,7 +17,7 @@ namespace sheaf {
 class Steering {
  public:
   struct Options {
-    bool is_automatic = false;  // the path; no other has detours, or gathers
+    bool is_automatic = false;  // the path; no other has detours
     bool all_lanes = false;     // as for PathChooser
     size_t thread = 0;
   };
@@ -53,7 +53,8 @@ class Steering {
   }
   bool keeps_last_lane() const { return keeps_last_lane_; }  // for the calls that are still out
   bool gathers() const { return gathering_.has_value(); }
-  bool GathersOn(uint32_t shard) const { return gathering_ && !gathering_->IsSpread(shard); }
+  // A busy engine does so only for sparse tables, whose calls cost a node less than waking for them.
+  bool GathersOn(uint32_t shard) const;
   bool MayDetour(Time now) const { return detour_ && detour_->NeedsShards(now); }
   bool IsOnDetour(Time now) const { return detour_ && detour_->IsTaken(now); }
   bool KeepsLookupsApart(Time now) const { return now < separate_until_; }
@@ -75,7 +76,7 @@ class Steering {
   bool lanes_changed_ = false;
   std::map<Uid, Time> first_refusal_;  // by version
 
-  std::optional<ReplicaGathering> gathering_;  // of a quiet engine
+  std::optional<ReplicaGathering> gathering_;
   bool gathering_changed_ = false;
   std::optional<Detour> detour_;            // for the newest plan
   std::map<Uid, Time> routers_lack_since_;  // by version
