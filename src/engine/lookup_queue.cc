@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
+
 namespace sheaf {
 namespace {
 
@@ -33,7 +35,8 @@ Time ShedAt(const PendingLookup& lookup) {
 
 }  // namespace
 
-LookupQueue::LookupQueue(size_t threads) : thread_bytes_(threads), limit_(kMostThreadBytes * threads) {}
+LookupQueue::LookupQueue(size_t threads, Duration phase)
+    : thread_bytes_(threads), limit_(kMostThreadBytes * threads), phase_(phase) {}
 
 void LookupQueue::Add(PendingLookup lookup, size_t row_bytes) {
   lookup.admitted_bytes = std::min(
@@ -67,7 +70,7 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
       decisions.is_blocked = !waiting_.empty();
       break;
     }
-    const Time leave_by = std::min(leave_by_, last_departure_ + Cycle());
+    const Time leave_by = std::min(leave_by_, EndOfCycle());
     if (waiting_bytes_ < kFullBatchBytes && now < leave_by) {
       decisions.decide_again_at = leave_by;
       break;
@@ -79,10 +82,13 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
   return decisions;
 }
 
-Duration LookupQueue::Cycle() const {
+Time LookupQueue::EndOfCycle() const {
+  const Duration patience = patience_ / std::ssize(waiting_);
+  const Duration least = bytes_in_flight_ > 0 ? kWindow : 0ns;
+  if (last_batch_size_ < kLookupsWorthWaitingFor) return last_departure_ + std::max(patience, least);
   // A lookup comes half-way through a cycle, on average.
-  const int factor = last_batch_size_ >= kLookupsWorthWaitingFor ? 2 : 1;
-  return std::max(factor * patience_ / std::ssize(waiting_), bytes_in_flight_ > 0 ? kWindow : 0ns);
+  const Duration cycle = std::max(2 * patience, least);
+  return cycle > kWindow ? NextBeat(last_departure_, cycle, phase_) : last_departure_ + cycle;
 }
 
 std::optional<size_t> LookupQueue::ChooseThread(std::optional<size_t> own_thread) const {
