@@ -189,4 +189,5 @@ These decide nothing. [Performance](../docs/reference/performance.md) and [scali
 | [checker-runs](checker-runs.md) | 2027-01-07 | Long runs of the outside checker, on that release's format |
 | [a-run-at-full-size](a-run-at-full-size.md) | 2027-01-07 | What broke with 2.4 billion rows, and at 12 ms again |
 | [mixed-path-on-separate-machines](mixed-path-on-separate-machines.md) | 2027-01-07 | The mixed path on many machines |
+| [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | 2027-01-09 | Growth, 2,500 rankers, 12 ms, paced uploads and a lost zone, on many machines |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |
