@@ -69,7 +69,7 @@ The power cuts of all hosts hit segments of about 10 MB, which are written past 
 147 MiB, each replica alone then served every row.
 
 At `acb8028`, 40 minutes with 2,034 faults broke no rule, and none of 564,870 owed lookups failed; 10,000 seeds of
-[the simulation](../docs/internals/simulation.md) passed too. Its other two runs each found a bug, and
+[the simulation](../tests/sim/README.md) passed too. Its other two runs each found a bug, and
 [both are fixed](outside-checker.md#clocks-that-go-back). At `bb83948`, the checker caught all 11 planted bugs.
 
 ## A zone is cut off
@@ -87,6 +87,6 @@ rankers went on. **All four runs passed the gate at a deadline of 100 ms, and no
 The max rate is the highest probe of 6 s that passed. It rose once [a slow rankers' machine](outside-checker.md#the-loss-of-a-zone)
 was replaced. The probes have the workload's pauses, but no publishes.
 
-The runs used [`machine.py`](../docs/reference/benchmark.md#separate-machines), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
+The runs used [`machine.py`](../bench/README.md#separate-machines), `kestrel` at `--scale 0.1`, 45 x 3 shards and TLS, on 31
 [virtual machines](scaling-at-d8e12f5.md#separate-machines) of uneven speed, joined by tunnels. Each zone had three shard machines of 4 cores,
 four routers of 3, a control machine of 2, and two machines of 4 with 8 rankers each. One more ran the publisher's ranker.

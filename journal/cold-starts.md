@@ -23,7 +23,7 @@ A reader's claim now only makes deltas need their base, and only if numbers were
 
 ## What each part gains
 
-Each variant was built with one part changed, and run on [simulated restores](../docs/internals/simulation.md#restores), from seed 5,000,000.
+Each variant was built with one part changed, and run on [simulated restores](../tests/sim/README.md#restores), from seed 5,000,000.
 
 | Variant | Seeds that gave a number twice | Also |
 |---|---|---|

@@ -122,7 +122,7 @@ the whole machines used about three times as much.
 | | 24,000 | Probe | `1937410` | Failed | 75.4% | 31.5 | 11.8 | 0.73, 0.11, 0.68 |
 
 A busier router merges more, so a request gets cheaper as the rate grows. Beyond the highest rate, about 18,000 requests/s stayed on time.
-[The read policy](../docs/internals/read-policy.md#the-simulation) has simulated overload from 2,500 rankers.
+[The read policy](../tests/read_sim/README.md) has simulated overload from 2,500 rankers.
 
 The sizing model's costs come from the full run at 12,000 requests/s. A shard node's part for rows, 0.2 ms at 64 B and 0.8 ms at 256 B, is taken from
 [the last release's fit](scaling-at-d8e12f5.md#capacity-model) over two row sizes. The rest is put down to calls.

@@ -2,7 +2,7 @@
 
 The simulation runs the publication and repair code, but not the sockets, threads, TLS, real etcd or the client's start-up.
 The outside checker covers those. It was written from the design, the public headers and the command line, and links
-nothing of the service but the client. [The manual](../docs/internals/checker.md) says what it checks today.
+nothing of the service but the client. [The manual](../tests/checker/README.md) says what it checks today.
 
 ## Decisions
 

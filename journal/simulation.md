@@ -2,7 +2,7 @@
 
 ## Design
 
-The simulation runs the production leader, node agent and store. [docs/internals/simulation.md](../docs/internals/simulation.md) lists its
+The simulation runs the production leader, node agent and store. [Its README](../tests/sim/README.md) lists its
 faults and checks. Three choices mattered:
 
 - **Each run draws a subset of the faults.** A frequent fault could otherwise keep a run from the states that a rarer one

@@ -1,1 +1,1 @@
-"""Checks Sheaf's promises from outside. docs/start/guarantees.md says what it checks and how to run it."""
+"""Checks Sheaf's promises from outside. README.md says what it checks and how to run it."""

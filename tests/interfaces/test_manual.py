@@ -13,16 +13,21 @@ import pytest
 
 from tests.interfaces.support import BUILD, PATIENCE_S, ROOT, SHEAF, run
 
-PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/**/*.md")])
+PATTERNS = ("*.md", "docs/**/*.md", "bench/**/README.md", "tests/*/README.md")
+PAGES = sorted(page for pattern in PATTERNS for page in ROOT.glob(pattern))
 BLOCK = re.compile(r"^(<!-- run -->\n+)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 COMMAND = re.compile(r"(?:^|[(|&;]) *(?:\S*/)?(sheaf(?:-bench)?) +([a-z][^\n|#;&)]*)", re.MULTILINE)
+
+
+def name_of(page: Path) -> str:
+    return str(page.relative_to(ROOT))
 
 
 def marked_blocks(page: Path) -> list[tuple[str, str]]:
     return [(language, code) for mark, language, code in BLOCK.findall(page.read_text()) if mark]
 
 
-@pytest.mark.parametrize("page", [page for page in PAGES if marked_blocks(page)], ids=lambda page: page.name)
+@pytest.mark.parametrize("page", [page for page in PAGES if marked_blocks(page)], ids=name_of)
 def test_marked_examples_run(page: Path, tmp_path: Path) -> None:
     script = ["import subprocess as _subprocess"]
     for language, code in marked_blocks(page):
@@ -42,7 +47,7 @@ def help_of(program: str, *subcommands: str) -> str:
     return run(BUILD / program, *subcommands, "--help")
 
 
-@pytest.mark.parametrize("page", PAGES, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", PAGES, ids=name_of)
 def test_commands_and_flags_exist(page: Path) -> None:
     shell = "\n".join(code for _, language, code in BLOCK.findall(page.read_text()) if language == "sh")
     for program, arguments in COMMAND.findall(re.sub(r"#.*", "", shell).replace("\\\n", " ")):
@@ -72,5 +77,5 @@ def test_links_resolve() -> None:
         for path, anchor in re.findall(r"\]\(([^)#:]*)(?:#([^)]*))?\)", prose(page)):
             target = page.parent / path if path else page
             if not target.exists() or (anchor and anchor not in anchors(target)):
-                broken.append(f"{page.relative_to(ROOT)}: {path}#{anchor}")
+                broken.append(f"{name_of(page)}: {path}#{anchor}")
     assert broken == []
