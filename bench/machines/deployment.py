@@ -1,6 +1,7 @@
 """Which machine runs what, in a cluster on separate machines."""
 
 import json
+from collections import Counter
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -31,7 +32,7 @@ class Server:
 class Zone:
     """Host names. A machine may have several roles."""
 
-    shard: list[str]  # which share one replica of every shard evenly
+    shard: list[str]  # which share one replica of every shard, in order; one named twice gets two shares
     router: list[str]
     ranker: list[str] = field(default_factory=list)
     control: list[str] = field(default_factory=list)  # etcd and a controller
@@ -57,10 +58,12 @@ class Deployment:
     def servers(self) -> list[Server]:
         servers = []
         for number, zone in enumerate(self.zones):
-            each = self.shards // len(zone.shard)
+            nodes: Counter[str] = Counter()
             for shard in range(self.shards):
-                machine, place = divmod(shard, each)  # So a machine's shards are of one lane.
-                servers.append(Server("shard", zone.shard[machine], SHARD_PORT + place, number, shard))
+                host = zone.shard[shard * len(zone.shard) // self.shards]  # So its shards are of one lane.
+                servers.append(Server("shard", host, SHARD_PORT + nodes[host], number, shard))
+                nodes[host] += 1
+            each = max(nodes.values())
             for host in zone.spare:
                 servers += [Server("spare", host, SHARD_PORT + place, number) for place in range(each)]
             servers += [Server("router", host, ROUTER_PORT, number) for host in zone.router]
@@ -72,7 +75,8 @@ class Deployment:
         return [server for server in self.servers() if server.role == role]
 
     def seeds(self) -> list[str]:
-        return [f"{host}:{SHARD_PORT}" for zone in self.zones for host in zone.shard[:SEEDS_A_ZONE]]
+        hosts = (list(dict.fromkeys(zone.shard))[:SEEDS_A_ZONE] for zone in self.zones)
+        return [f"{host}:{SHARD_PORT}" for some in hosts for host in some]
 
     def rankers(self) -> dict[str, int]:
         """The zone of each of their machines."""

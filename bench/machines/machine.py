@@ -15,6 +15,7 @@ import contextlib
 import functools
 import itertools
 import json
+import math
 import os
 import subprocess
 import sys
@@ -35,7 +36,7 @@ PUBLISHER_RATE = 2.0  # requests/s from its machine, on top of the rankers'
 TIME_TO_FORM_S = 90
 WATCH_INTERVAL_S = 0.5
 BARE_PORT_OFFSET = 1000
-BARE_THREADS = 8
+BARE_RATE_A_THREAD = 12.5  # requests/s. Each has one request in flight.
 BARE_WIDE_FANOUT = 15  # what 20 IDs touch of 30 shards
 
 Job = Callable[[], object]
@@ -92,7 +93,9 @@ class Run:
 
     def execute(self) -> None:
         self._out.mkdir(parents=True)
-        jobs = [self._meter, *(self._bare_jobs() if self._step.bare else self._sheaf_jobs())]
+        jobs: list[Job] = [self._meter]
+        jobs += self._sheaf_jobs() if self._step.sheaf else []
+        jobs += self._bare_jobs() if self._step.bare else []
         self._sleep_until(0)
         with ThreadPoolExecutor(len(jobs)) as pool:
             futures = [pool.submit(job) for job in jobs]
@@ -109,7 +112,8 @@ class Run:
         problems += [
             f"a writer ended with {c.returncode}" for r, c in self._children if r == "writer" and c.returncode
         ]
-        self._save("step", {"step": vars(self._step), "problems": problems, "ranks": self._zone is not None})
+        notes = {"start": self._start, "problems": problems, "ranks": self._zone is not None}
+        self._save("step", {"step": vars(self._step), **notes})
 
     def _sleep_until(self, at_s: float) -> None:
         time.sleep(max(self._start + at_s - time.time(), 0))
@@ -173,8 +177,7 @@ class Run:
             if self._step.watch_replication:
                 yield self._watch_replication
         elif self._zone is not None:
-            flags = ["--follow", "--rankers", self._step.rankers]
-            yield lambda: self._generate("ranker", self._rates_here(), *flags)
+            yield self._follow
         faults = [f for f in spec["faults"] if step.faults and (step.full_run or f["action"] == "pause")]
         mine = [(f, target) for f in faults if (target := self._deployment.target_of(f)).host == self._me]
         for (begin, end), (fault, target) in itertools.product(self._step.spans(), mine):
@@ -222,6 +225,11 @@ class Run:
                 raise RuntimeError("the rankers began before the version was there: raise load_s")
         self._generate("publisher", [PUBLISHER_RATE] * len(self._step.rates), "--rankers", 1, *self._writers)
 
+    def _follow(self) -> None:
+        hosts = list(self._deployment.rankers())
+        self._sleep_until(self._step.load_s + self._step.arrival_s * hosts.index(self._me) / len(hosts))
+        self._generate("ranker", self._rates_here(), "--follow", "--rankers", self._step.rankers)
+
     def _generate(self, role: str, rates: list[float], *flags: object) -> None:
         if not rates:
             return
@@ -231,16 +239,7 @@ class Run:
         words += ["--loaded", ask(self._folders, self._client, "status")["version"]]
         words += [f"--{self._step.path}"] * (self._step.path != "mixed")
         if self._step.full_run:
-            words += [
-                "--rate",
-                rates[0],
-                "--duration",
-                self._step.run_s,
-                "--save",
-                self._out / "part.0",
-                "--timeline",
-                self._out / "timeline",
-            ]
+            words += ["--rate", rates[0], "--duration", self._step.run_s, "--save", self._out / "part.0"]
         else:
             words += ["--rates", ",".join(map(str, rates)), "--duration", self._step.probe_s]
             words += ["--save", self._out / "part"]
@@ -269,7 +268,7 @@ class Run:
                 wide = self._bare_addresses("shard", server.zone)[-self._step.bare_wide_shards :]
                 words += [BARE_WIDE_FANOUT, *wide]
             if server.role in ("shard", "router"):
-                yield functools.partial(self._spawn, server.role, *words, log="bare.log")
+                yield functools.partial(self._spawn, f"bare {server.role}", *words, log="bare.log")
         if self._zone is not None:
             yield functools.partial(self._ask_bare, self._zone)
 
@@ -278,14 +277,16 @@ class Run:
         targets = [len(laned) // self._step.bare_lanes, *laned]
         routers = self._bare_addresses("router", zone)
         router = routers[self._deployment.zones[zone].ranker.index(self._me) % len(routers)]
+        variables = {"IDS": str(self._step.bare_ids)} | (
+            {"ROUTER": router} if self._step.bare_routers else {}
+        )
         for probe, ((begin, end), rate) in enumerate(
             zip(self._step.spans(), self._rates_here(), strict=True)
         ):
             self._sleep_until(begin - BARE_LEAD_S)
-            words = [self._folders.programs / "bare", "ask", BARE_THREADS, rate, end - begin, *targets]
-            self._spawn(
-                "ranker", *words, log=f"latencies.{probe}", IDS=str(self._step.bare_ids), ROUTER=router
-            )
+            threads = math.ceil(rate / BARE_RATE_A_THREAD)
+            words = [self._folders.programs / "bare", "ask", threads, rate, end - begin, *targets]
+            self._spawn("bare ranker", *words, log=f"latencies.{probe}", **variables)
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -11,14 +11,27 @@ import json
 import statistics
 import subprocess
 import sys
+import tempfile
 from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+from bench.machines.step import Step
 
 KEYS = "passed offered wrong on_time_share p50_ms p99_ms fates fanout_mean calls_per_request hedge_share"
 BALANCE_KEYS = "busiest_shard_ratio largest_shard_ratio cache_hit_share"
 FULL_RUN_KEYS = "worst_cutover_on_time_share publish_s visible_s failures"
-PERIOD_TENTHS = 20  # of a second
+PLAN_KEYS = ("lanes", "wide_shards")
+PERIOD_TENTHS = 20  # of a second. Time is folded over this, to show stalls that recur.
+WORST_MACHINES = 12
+
+
+@dataclass
+class Outcome:
+    figures: dict[str, Any]
+    misses: list[int] = field(default_factory=list)  # in each tenth of a second
 
 
 def read(path: Path) -> Any:
@@ -31,38 +44,50 @@ def rounded(value: Any) -> Any:
     return round(value, 4 if value < 1 else 2) if isinstance(value, float) else value
 
 
-def merge_sheaf(programs: Path, parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
-    command = [str(word) for word in (programs / "sheaf-bench", "merge", *parts, "--json")]
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if not done.stdout:
-        return {"error": done.stderr}
-    result = json.loads(done.stdout)
-    keys = f"{KEYS} {BALANCE_KEYS} {FULL_RUN_KEYS if step['full_run'] else ''}".split()
-    return {key: result[key] for key in keys} | {"lanes": result["setup"].get("lanes")}
+def merge_sheaf(programs: Path, parts: list[Path], step: Step) -> Outcome:
+    with tempfile.TemporaryDirectory() as folder:
+        path = Path(folder) / "timeline"
+        command = [str(word) for word in (programs / "sheaf-bench", "merge", *parts, "--timeline", path)]
+        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        if not path.exists():
+            return Outcome({"error": done.stderr})
+        timeline = read(path)
+    result = timeline["report"]
+    keys = f"{KEYS} {BALANCE_KEYS} {FULL_RUN_KEYS if step.full_run else ''}".split()
+    misses = [round(span["offered"] * (span["late_share"] or 0)) for span in timeline["slices"]]
+    figures = {key: result[key] for key in keys} | {key: result["setup"].get(key) for key in PLAN_KEYS}
+    return Outcome(figures, misses)
 
 
-def merge_bare(parts: list[Path], step: dict[str, Any]) -> dict[str, Any]:
+def merge_bare(began: float, parts: list[Path], step: Step) -> Outcome:
     each = [part.read_text().split() if part.exists() else [] for part in parts]
     if not all(words and words[-1][-1].isdigit() for words in each):
-        return {"error": "a ranker did not finish"}
-    latencies = [float(word) for words in each for word in words[1::2]]
+        return Outcome({"error": "a ranker did not finish"})
+    numbers = [float(word) for words in each for word in words]
+    sent, latencies = numbers[::2], numbers[1::2]
     percentiles = statistics.quantiles(latencies, n=100)
-    on_time = sum(ms <= step["deadline_ms"] for ms in latencies) / len(latencies)
-    return {"on_time_share": on_time, "p50_ms": percentiles[49], "p99_ms": percentiles[98]}
+    late = Counter(
+        int((at - began) * 10) for at, ms in zip(sent, latencies, strict=True) if ms > step.deadline_ms
+    )
+    figures = {
+        "offered": len(sent),
+        "on_time_share": 1 - late.total() / len(sent),
+        "p50_ms": percentiles[49],
+        "p99_ms": percentiles[98],
+    }
+    return Outcome(figures, [late[tenth] for tenth in range(int((max(sent) - began) * 10) + 1)])
 
 
-def misses_by_phase(rankers: list[Path], probe: int, step: dict[str, Any]) -> list[int]:
-    """Folds time over a period, to show stalls that recur. Sheaf's probes keep no timeline."""
-    misses: Counter[int] = Counter()
-    for folder in rankers:
-        if step["bare"]:
-            words = [float(word) for word in (folder / f"latencies.{probe}").read_text().split()]
-            late = [at for at, ms in zip(words[::2], words[1::2], strict=True) if ms > step["deadline_ms"]]
-            misses.update(int(at * 10) % PERIOD_TENTHS for at in late)
-        else:
-            for tenth, span in enumerate(read(folder / "timeline")["slices"]):
-                misses[tenth % PERIOD_TENTHS] += round(span["offered"] * (span["late_share"] or 0))
-    return [misses[tenth] for tenth in range(PERIOD_TENTHS)]
+def print_outcome(
+    label: str, merge: Callable[[list[Path]], Outcome], rankers: list[Path], others: list[Path]
+) -> None:
+    whole = merge(others + rankers)
+    print(f"  {label}", *(f"{key}={rounded(value)}" for key, value in whole.figures.items()))
+    shares = sorted(merge([part]).figures.get("on_time_share", 0) for part in rankers)
+    print("    on time, on the worst rankers' machines:", *rounded(shares[:WORST_MACHINES]))
+    if any(misses := whole.misses):
+        print("    misses, by second:", *(sum(misses[at : at + 10]) for at in range(0, len(misses), 10)))
+        print("    by tenth of every 2 s:", *(sum(misses[at::PERIOD_TENTHS]) for at in range(PERIOD_TENTHS)))
 
 
 def describe_load(role: str, machines: list[dict[str, Any]], rate: float) -> str:
@@ -101,23 +126,23 @@ def report_memory(machines: list[Path]) -> None:
 def report(programs: Path, machines: list[Path]) -> None:
     report_events(machines)
     notes = {folder: read(folder / "step.json") for folder in machines}
-    step = notes[machines[0]]["step"]
-    if step["rates"]:
+    step, start = Step(**notes[machines[0]]["step"]), notes[machines[0]]["start"]
+    if step.rates:
         report_memory(machines)
     rankers = [folder for folder in machines if notes[folder]["ranks"]]
-    print(f"  {len(rankers)} rankers' machines:", json.dumps(step))
+    chosen = {key: value for key, value in vars(step).items() if value != getattr(Step(step.name), key)}
+    print(f"  {len(rankers)} rankers' machines:", json.dumps(chosen))
     publishers = [folder for folder in machines if folder not in rankers and (folder / "bench.log").exists()]
     meters = [read(folder / "meters.json") for folder in machines]
-    for probe, rate in enumerate(step["rates"]):
-        merge = merge_bare if step["bare"] else functools.partial(merge_sheaf, programs)
-        part = f"{'latencies' if step['bare'] else 'part'}.{probe}"
-        result = merge([folder / part for folder in publishers + rankers], step)
-        print(f"  {rate}/s", *(f"{key}={rounded(value)}" for key, value in result.items()))
-        shares = [merge([folder / part], step).get("on_time_share", 0) for folder in rankers]
-        print("    on time, by rankers' machine:", *rounded(sorted(shares)))
-        if (step["bare"] or step["full_run"]) and "error" not in result:
-            print("    misses, by tenth of every 2 s:", *misses_by_phase(rankers, probe, step))
-        for role in ("router", "shard", "ranker", "controller", "etcd"):
+    for probe, (rate, (begin, _)) in enumerate(zip(step.rates, step.spans(), strict=True)):
+        if step.sheaf:
+            parts = ([folder / f"part.{probe}" for folder in some] for some in (rankers, publishers))
+            merge = functools.partial(merge_sheaf, programs, step=step)
+            print_outcome(f"{rate}/s from={start + begin:.0f}", merge, *parts)
+        if step.bare:
+            merge = functools.partial(merge_bare, start + begin, step=step)
+            print_outcome(f"{rate}/s bare", merge, [folder / f"latencies.{probe}" for folder in rankers], [])
+        for role in sorted({role for spans in meters for role in spans[probe]["roles"]}):
             if used := [spans[probe] for spans in meters if role in spans[probe]["roles"]]:
                 print("   ", describe_load(role, used, rate))
 

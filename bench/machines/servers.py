@@ -130,7 +130,7 @@ class Servers:
                 "etcd_key": certs / "controller.key",
             }
         settings |= self._deployment.settings.get(role, {})
-        path = self._configure(server.name, "router" if role == "router" else "node", settings)
+        path = self._configure(server.name, "node" if role == "shard" else role, settings)
         return [str(self._folders.programs / "sheaf"), role, "--config", str(path)]
 
     def _etcd_command(self, server: Server) -> list[str]:

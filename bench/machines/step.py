@@ -30,15 +30,18 @@ class Step:
     rankers: int = 1  # on each of their machines
     path: str = "mixed"  # the clients' own choice; or "direct" or "routed"
     warm_up_s: int = 9  # for them to connect, too
+    arrival_s: int = 0  # before that, over which their machines start one by one
     watch_replication: bool = False
-    bare: bool = False  # experiments/bare-network runs instead of Sheaf, on the mixed path of this plan:
+    sheaf: bool = True  # False leaves the machines to the bare network.
+    bare: bool = False  # experiments/bare-network runs at the same moments and rates, on this plan:
+    bare_routers: bool = True  # False leaves out the wide shards' calls, which it cannot merge.
     bare_lanes: int = 3
     bare_wide_shards: int = 30
-    bare_ids: int = 3820  # asked of a lane; the ranker's cache answers the rest
+    bare_ids: int = 3980  # asked of a lane; lower it by what the rankers' caches answer
 
     def spans(self) -> list[tuple[int, int]]:
         """When each measurement begins and ends, in seconds from the beginning of the step."""
-        first = self.load_s + (BARE_LEAD_S + 2 if self.bare else self.warm_up_s)
+        first = self.load_s + (self.arrival_s + self.warm_up_s if self.sheaf else BARE_LEAD_S + 2)
         length = self.run_s if self.full_run else self.probe_s
         starts = (first + index * (length + PROBE_GAP_S) for index in range(len(self.rates)))
         return [(start, start + length) for start in starts]
