@@ -35,6 +35,7 @@ constexpr int kPatienceFactor = 2;
 constexpr int kAnswersRemembered = 8;
 constexpr int kTimeoutsPerPause = 8;  // The pause after each round grows with the timeout.
 constexpr Duration kCallTimeout = 3s;
+const char kAnyKey[] = "/";
 
 // True if the member understood the request and rejected it, so that no other member would take it either.
 bool IsRejection(const grpc::Status& status) {
@@ -130,9 +131,11 @@ class Members {
 
   // Comes before a call that must not be repeated: a linearizable read finds a member that has a
   // quorum, so that a dead member or a lost quorum is a plain failure instead of an unknown outcome.
-  Status FindLiveMember() {
+  // `key` is any that the caller may read.
+  Status FindLiveMember(const std::string& key) {
     pb::RangeRequest request;
-    request.set_key("\x01");
+    request.set_key(key);
+    request.set_count_only(true);
     return Range(request).status();
   }
 
@@ -269,6 +272,12 @@ KvEntry ToEntry(const pb::KeyValue& entry) {
   return {entry.key(), entry.value(), entry.mod_revision(), entry.lease()};
 }
 
+std::string AnyKeyOf(const KvTransaction& transaction) {
+  if (!transaction.conditions.empty()) return transaction.conditions.front().key;
+  if (!transaction.puts.empty()) return transaction.puts.front().key;
+  return transaction.deletes.empty() ? kAnyKey : transaction.deletes.front();
+}
+
 pb::TxnRequest ToRequest(const KvTransaction& transaction) {
   pb::TxnRequest request;
   for (const KvTransaction::Condition& condition : transaction.conditions) {
@@ -312,7 +321,7 @@ class EtcdStore final : public KvStore {
 
   KvCommit Commit(const KvTransaction& transaction) override {
     Status ready = transaction.Validate();
-    if (ready.ok()) ready = members_->FindLiveMember();
+    if (ready.ok()) ready = members_->FindLiveMember(AnyKeyOf(transaction));
     if (!ready.ok()) return {KvOutcome::kFailed, 0, std::move(ready)};
 
     pb::TxnResponse response;
@@ -378,7 +387,11 @@ class EtcdStore final : public KvStore {
     request.set_revision(revision);
     pb::Ignored response;
     const Status status = members_->Retry([&](const Channel& channel, grpc::ClientContext& context) {
-      return pb::KV::Stub(channel).Compact(&context, request, &response);
+      const grpc::Status done = pb::KV::Stub(channel).Compact(&context, request, &response);
+      // It concerns every prefix, so an etcd may keep it to its owner. That is no fault of the member.
+      return done.error_code() == grpc::PERMISSION_DENIED
+                 ? grpc::Status(grpc::INVALID_ARGUMENT, done.error_message())
+                 : done;
     });
     // etcd gives a past and a future revision the same code.
     return status.message().ends_with("has been compacted") ? Status() : status;
@@ -450,7 +463,7 @@ Result<std::vector<EtcdMember>> ReplaceEtcdMember(const EtcdOptions& options, co
     return Error(Code::kUnavailable, "etcd: the member at ", joining->peer_url, " is joining");
   }
   SHEAF_ASSIGN(const auto members, Members::Create(options));
-  SHEAF_TRY(members->FindLiveMember());
+  SHEAF_TRY(members->FindLiveMember(kAnyKey));
   if (old != list.end()) {
     pb::MemberRemoveRequest request;
     request.set_id(old->id);
