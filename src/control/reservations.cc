@@ -13,8 +13,7 @@ bool MayHaveStoppedUnseen(const Fleet& fleet, const std::string& name, Time rele
 
 Status CheckMayReserve(const Term& term, const ReserveStop& request,
                        std::map<std::string, std::string> held) {
-  if (request.lasts < 1s || request.lasts > kLongestReservation)
-    return Error(Code::kInvalidArgument, "a reservation lasts from 1 to ", kLongestReservation / 1s, " s");
+  SHEAF_TRY(CheckReservedTime(request.lasts));
   SHEAF_TRY(CheckUpgraded(term, "reserving nodes"));
   std::erase_if(held, [&](const auto& node) {
     return node.second == request.holder && Lists(request.nodes, node.first);

@@ -225,6 +225,11 @@ struct StopVerdict {
 inline constexpr size_t kMaxHolderBytes = 64;
 inline constexpr Duration kLongestReservation = 24h;
 
+inline Status CheckReservedTime(Duration lasts) {
+  if (lasts >= 1s && lasts <= kLongestReservation) return {};
+  return Error(Code::kInvalidArgument, "a reservation lasts from 1 to ", kLongestReservation / 1s, " s");
+}
+
 // Replaces what the holder has reserved, so with no nodes it releases. kConflict unless they are safe to
 // stop.
 struct ReserveStop {

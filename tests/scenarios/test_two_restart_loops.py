@@ -24,6 +24,19 @@ def test_two_callers_are_not_each_told_to_stop_a_replica_of_one_shard(cluster: C
     cluster.ask("safe-to-stop", "--wait-s", 60, nodes[0]).json()
 
 
+def test_a_mistaken_request_leaves_its_holder_what_it_had_reserved(cluster: Cluster) -> None:
+    cluster.publish({"t": new_rows(range(10))})
+    first, second, _ = replicas(0)
+    cluster.ask("safe-to-stop", "--wait-s", 60, "--reserve", "loop", first).json()
+    for mistake in (["nobody"], ["--zone", "nowhere"], ["--reserve-s", "0", second]):
+        assert cluster.ask("safe-to-stop", "--reserve", "loop", *mistake).code in (
+            "not_found",
+            "invalid_argument",
+        )
+        assert f"loop has reserved {first}" in cluster.ask("safe-to-stop", second).out
+    cluster.ask("release", "loop").json()
+
+
 def test_a_question_about_no_node_is_refused(cluster: Cluster) -> None:
     assert_refused(cluster.ask("safe-to-stop"), "invalid_argument", "--zone")
     assert_refused(cluster.ask("safe-to-stop", "--zone", "nowhere"), "not_found", "nowhere")

@@ -56,15 +56,26 @@ Result<std::vector<std::string>> NodesInZone(ControlClient& control, const std::
   return names;
 }
 
+Result<std::vector<std::string>> NodesToStop(ControlClient& control, const NodeFlags& flags) {
+  return flags.zone ? NodesInZone(control, *flags.zone) : flags.names;
+}
+
+Duration ReservedTime(const NodeFlags& flags) { return 1s * flags.reserve_s.value_or(kDefaultReserveS); }
+
+// Two loops that kept their last nodes while they waited could wait for each other. But a mistaken request
+// must release nothing.
+Status ReleaseIfValid(ControlClient& control, const NodeFlags& flags, const std::string& holder) {
+  SHEAF_TRY(CheckReservedTime(ReservedTime(flags)));
+  SHEAF_ASSIGN(const std::vector<std::string> names, NodesToStop(control, flags));
+  SHEAF_TRY(control.CanStop(names).status());
+  return control.Reserve({holder});
+}
+
 Result<StopVerdict> AskToStop(ControlClient& control, const NodeFlags& flags) {
-  std::vector<std::string> names = flags.names;
-  if (flags.zone) {
-    SHEAF_ASSIGN(names, NodesInZone(control, *flags.zone));
-  }
+  SHEAF_ASSIGN(const std::vector<std::string> names, NodesToStop(control, flags));
   SHEAF_ASSIGN(StopVerdict verdict, control.CanStop(names));
   if (!verdict.safe || !flags.reserve) return verdict;
-  const std::chrono::seconds lasts(flags.reserve_s.value_or(kDefaultReserveS));
-  const Status reserved = control.Reserve({*flags.reserve, names, lasts});
+  const Status reserved = control.Reserve({*flags.reserve, names, ReservedTime(flags)});
   if (reserved.code() == Code::kConflict) return StopVerdict{.reasons = {reserved.message()}};
   SHEAF_TRY(reserved);
   return verdict;
@@ -75,8 +86,7 @@ Status RunSafeToStop(const NodeFlags& flags) {
     return Error(Code::kInvalidArgument, "name either some shard nodes or a --zone");
   if (flags.reserve_s && !flags.reserve) return Error(Code::kInvalidArgument, "--reserve-s needs --reserve");
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
-  // Two loops that kept their last nodes while they waited could wait for each other.
-  if (flags.reserve) SHEAF_TRY(control->Reserve({*flags.reserve}));
+  if (flags.reserve) SHEAF_TRY(ReleaseIfValid(*control, flags, *flags.reserve));
   const Time give_up = Now() + std::chrono::seconds(flags.wait_s);
   SHEAF_ASSIGN(StopVerdict verdict, AskToStop(*control, flags));
   while (!verdict.safe && Now() < give_up) {
