@@ -53,7 +53,11 @@ void Node::TakeTurn(Loop& loop) {
     const size_t rows = RealRowsOf(*ShardCall::Parse(call.payload));
     loop.large.IsLarge(rows) ? void(loop.large.PutOff(call, rows)) : Serve(loop, call);
   }
-  loop.is_awake = !loop.large.empty() && loop.large.ServeRound([&](const Call& call) { Serve(loop, call); });
+  const auto serve = [&](const Call& call) {
+    Serve(loop, call);
+    return true;
+  };
+  loop.is_awake = !loop.large.empty() && loop.large.ServeRound(serve);
   if (loop.is_awake)
     loop.machine->RunAfter(process.life, loop.machine->now() - began, [this, &loop] { TakeTurn(loop); });
 }
