@@ -62,6 +62,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
+| [a-new-model-every-day](a-new-model-every-day.md) | 2027-01-09 | A new model takes its predecessor's plan and hot lists, and a first plan has lanes wherever they pay. | `src/control/plan_choice.h` | Stands |
+| [rebalancing-in-passes](rebalancing-in-passes.md) | 2027-01-09 | A sender serves a few shards at a time, and leaves slow holders behind. | `src/shard/rebalance_splitter.h` | Stands |
+| [parking-for-a-zone](parking-for-a-zone.md) | 2027-01-09 | Stand-ins are surveyed once for all shards, and open drafts count against their room. | `src/control` | Stands |
 | [dealing-seats](dealing-seats.md) | 2027-01-08 | All open seats are dealt together, by a minimum-cost flow. | `src/control/deal.h` | Stands |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
 | [ending-the-waiting](ending-the-waiting.md) | 2027-01-08 | What the changes to the read path gain together, and shorter bursts in the gather. | `src/store/gather.cc`, `bench/perf.py` | Stands |
@@ -75,6 +78,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [kubernetes](kubernetes.md) | 2027-01-09 | Jobs of plain commands found a cluster once, and roll it a reserved zone at a time. | `deploy/helm/sheaf`, `src/control/reservations.h` | Stands |
+| [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/shard/model_room.h` | Stands |
 | [ready-for-the-next](ready-for-the-next.md) | 2027-01-08 | A process is ready once its peers reach it, and it has all that they can give it. | `src/shard/catch_up.h`, `src/protocol/reachability.h` | Stands |
 | [checking-memory](checking-memory.md) | 2027-01-07 | Parity guards a node's rows and index, and a checksum each cached row. | `src/store` | Stands for the index |
 | [a-crc-for-each-row](a-crc-for-each-row.md) | 2027-01-08 | A row in memory has a CRC, in place of its parity bit. | `src/store/slot.h` | Stands |

@@ -13,7 +13,7 @@ is the way out, and skips numbers as any loss without etcd does. Two siblings ar
 
 | Option | Verdict |
 |---|---|
-| Wait only if most seeds are silent | Rejected. Two wiped replicas, a spare and one survivor that is away is the brief's own case. |
+| Wait only if most seeds are silent | Rejected. Two wiped replicas, a spare and one survivor that is away is a case that promise 3 covers. |
 | Compare the seeds with the addresses that nodes advertise | Not enough: `localhost:7101` is not `127.0.0.1:7101`, and such a cluster would never be founded. It stays as the quick path, and the node also asks each seed itself. |
 | Count the members of the blank catalog in etcd as seen | Rejected. A backup of etcd from before the first publish lists them all. Only this leader's and the live nodes' own sightings count. |
 | Let `--next-version` excuse the seeds | Rejected. After a restore it is given before the nodes start, which is just when spares could found a cluster. |
