@@ -36,6 +36,7 @@ constexpr std::array<const char*, 3> kVersionNames = {"fresh", "old", "new"};
 std::vector<Snapshot::Handle> Rebuild(PageHeap& heap, uint32_t row_bytes, std::span<const uint32_t> tables) {
   const size_t stride = SlotBytes(row_bytes);
   std::vector<std::byte> row(row_bytes);
+  Crew crew(1);
   std::vector<PageHeap::Block> blocks;
   for (const uint32_t rows : tables) {
     std::vector<uint64_t> ids(rows);
@@ -49,7 +50,8 @@ std::vector<Snapshot::Handle> Rebuild(PageHeap& heap, uint32_t row_bytes, std::s
   }
   std::vector<Snapshot::Handle> snapshots;
   for (size_t i = 0; i < tables.size(); ++i) {
-    snapshots.push_back((*SnapshotEditor::Adopt(heap, row_bytes, std::move(blocks[i]), tables[i])).Finish());
+    snapshots.push_back(
+        (*SnapshotEditor::Adopt(heap, row_bytes, std::move(blocks[i]), tables[i], crew)).Finish());
   }
   return snapshots;
 }
