@@ -159,8 +159,12 @@ class Run {
 
   void TakeALastStep() {
     if (simulator_.Chance(kLastCopyChance)) return LeaveALastCopy();
-    if (rolls_out_ && world_.nodes.front()->memory_limit() == 0 && simulator_.Chance(kGoneVersionChance))
+    if (!rolls_out_ || world_.nodes.front()->memory_limit() != 0) return;
+    if (simulator_.Chance(kGoneVersionChance))
       simulator_.Chance(0.5) ? RollBackToARetiredVersion() : BuildOnADiscardedVersion();
+    if (!simulator_.failure().empty()) return;
+    publishers_.front().BuildOn(world_.checker.newest().CurrentNumber(kDefaultModelName));
+    AwaitSuccess();
   }
 
   // Its rows live on in a version with other metadata.
