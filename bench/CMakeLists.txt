@@ -1,3 +1,5 @@
+add_subdirectory(faults)
+
 sheaf_library(bench EXCLUDE main.cc DEPS sheaf_cli sheaf_client sheaf_cluster sheaf_faults sheaf_protocol sheaf_writer)
 target_include_directories(sheaf_bench PUBLIC ${PROJECT_SOURCE_DIR})
 

@@ -11,11 +11,11 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/subprocess.h"
+#include "bench/faults/private_network.h"
 #include "bench/fleet_rankers.h"
 #include "bench/session.h"
 #include "bench/work_folder.h"
 #include "cli/json.h"
-#include "faults/private_network.h"
 
 namespace sheaf::bench {
 namespace {

@@ -13,12 +13,12 @@
 #include "base/random.h"
 #include "base/status.h"
 #include "base/thread.h"
+#include "bench/faults/private_network.h"
 #include "bench/report.h"
 #include "bench/search.h"
 #include "bench/session.h"
 #include "bench/trace_growth.h"
 #include "bench/work_folder.h"
-#include "faults/private_network.h"
 
 namespace sheaf::bench {
 namespace {

@@ -9,13 +9,13 @@
 #include "bench/alarm.h"
 #include "bench/cluster_meter.h"
 #include "bench/early_stop.h"
+#include "bench/faults/private_network.h"
 #include "bench/peer_clients.h"
 #include "bench/ranker_processes.h"
 #include "bench/report.h"
 #include "bench/rollout.h"
 #include "bench/trouble.h"
 #include "bench/usage.h"
-#include "faults/private_network.h"
 
 namespace sheaf::bench {
 namespace {

@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "bench/client_spec.h"
+#include "bench/faults/network_faults.h"
 #include "bench/options.h"
 #include "bench/peer_fleet.h"
 #include "bench/playback.h"
 #include "bench/reference.h"
 #include "bench/sheaf_cluster.h"
 #include "bench/tally.h"
-#include "faults/network_faults.h"
 
 namespace sheaf::bench {
 

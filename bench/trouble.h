@@ -11,11 +11,11 @@
 
 #include "bench/alarm.h"
 #include "bench/cluster_meter.h"
+#include "bench/faults/network_faults.h"
 #include "bench/replica_names.h"
 #include "bench/sheaf_cluster.h"
 #include "bench/tally.h"
 #include "bench/usage.h"
-#include "faults/network_faults.h"
 
 namespace sheaf::bench {
 

@@ -1,7 +1,7 @@
 #!/usr/bin/awk -f
 # Fails if one of the given files under src/ includes a header of a later folder than its own.
 BEGIN {
-  count = split("base faults model net pki config http protocol store calls cache batch engine client capi " \
+  count = split("base model net pki config http protocol store calls cache batch engine client capi " \
                 "pytorch input s3 writer planner etcd shard control grpc router cluster cli", folders, " ")
   for (i = 1; i <= count; i++) layer[folders[i]] = i
 }

@@ -1,6 +1,6 @@
 include(${PROJECT_SOURCE_DIR}/cmake/grpc.cmake)
 
-# The interface and the fake, without gRPC.
+# The interface, without gRPC.
 sheaf_library(etcd DEPS sheaf_base EXCLUDE etcd_client.cc)
 
 sheaf_grpc_library(sheaf_etcd_proto PROTO etcd.proto)

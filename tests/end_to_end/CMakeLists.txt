@@ -5,7 +5,7 @@ if(NOT SHEAF_TESTS)
 endif()
 
 add_library(sheaf_test_cluster STATIC test_cluster.cc)
-target_link_libraries(sheaf_test_cluster PUBLIC sheaf_cluster GTest::gmock)
+target_link_libraries(sheaf_test_cluster PUBLIC sheaf_cluster sheaf_fakes GTest::gmock)
 target_compile_definitions(sheaf_test_cluster PRIVATE SHEAF_PROGRAM="$<TARGET_FILE:sheaf>")
 
 file(GLOB tests CONFIGURE_DEPENDS *_test.cc)

@@ -3,7 +3,8 @@ add_library(sheaf_simulator STATIC simulator.cc seeds.cc)
 target_link_libraries(sheaf_simulator PUBLIC sheaf_cli)
 target_include_directories(sheaf_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 
-sheaf_library(sim DEPS sheaf_control sheaf_shard sheaf_simulator EXCLUDE main.cc scale_check.cc simulator.cc seeds.cc)
+sheaf_library(sim DEPS sheaf_control sheaf_fakes sheaf_shard sheaf_simulator
+              EXCLUDE main.cc scale_check.cc simulator.cc seeds.cc)
 set_target_properties(sheaf_sim PROPERTIES COMMON_HEADER <sim/world.h>)
 
 add_executable(sheaf-sim main.cc)

@@ -1,4 +1,4 @@
-#include "faults/private_network.h"
+#include "bench/faults/private_network.h"
 
 #include <fcntl.h>
 #include <net/if.h>

@@ -11,8 +11,8 @@
 
 #include "base/file.h"
 #include "base/status.h"
-#include "faults/network_faults.h"
-#include "faults/private_network.h"
+#include "bench/faults/network_faults.h"
+#include "bench/faults/private_network.h"
 
 namespace sheaf {
 namespace {

@@ -1,4 +1,4 @@
-#include "faults/tcp_sockets.h"
+#include "bench/faults/tcp_sockets.h"
 
 #include <arpa/inet.h>
 #include <linux/inet_diag.h>

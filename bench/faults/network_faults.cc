@@ -1,4 +1,4 @@
-#include "faults/network_faults.h"
+#include "bench/faults/network_faults.h"
 
 #include <algorithm>
 #include <csignal>
@@ -9,7 +9,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "base/subprocess.h"
-#include "faults/private_network.h"
+#include "bench/faults/private_network.h"
 
 namespace sheaf {
 namespace {

@@ -1,4 +1,4 @@
-#include "faults/network_faults.h"
+#include "bench/faults/network_faults.h"
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
@@ -16,7 +16,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
-#include "faults/private_network.h"
+#include "bench/faults/private_network.h"
 
 namespace sheaf {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "base/clock.h"
 #include "base/file.h"
-#include "faults/tcp_sockets.h"
+#include "bench/faults/tcp_sockets.h"
 #include "sheaf/status.h"
 
 namespace sheaf {

@@ -1,4 +1,4 @@
-#include "faults/delay_line.h"
+#include "bench/faults/delay_line.h"
 
 #include <poll.h>
 #include <sched.h>

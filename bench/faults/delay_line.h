@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/file.h"
-#include "faults/packet_queue.h"
+#include "bench/faults/packet_queue.h"
 #include "sheaf/status.h"
 
 namespace sheaf {

@@ -13,8 +13,8 @@
 #include <unordered_map>
 #include <vector>
 
-#include "faults/delay_line.h"
-#include "faults/tcp_sockets.h"
+#include "bench/faults/delay_line.h"
+#include "bench/faults/tcp_sockets.h"
 #include "sheaf/status.h"
 
 namespace sheaf {

@@ -1,4 +1,4 @@
-#include "faults/packet_queue.h"
+#include "bench/faults/packet_queue.h"
 
 #include <arpa/inet.h>
 #include <endian.h>
