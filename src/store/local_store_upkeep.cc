@@ -1,0 +1,97 @@
+// Giving back memory and disk, and rewriting damaged segments.
+#include "store/local_store.h"
+#include "store/repack.h"
+
+namespace sheaf {
+
+Result<bool> LocalStore::Maintain() {
+  directory_.Reclaim();
+  if (heap_->used_bytes() < heap_bytes_) upkeep_due_ = true;  // A reader has let go of a version.
+  if (!upkeep_due_ && !list_stale_) return false;
+  Result<bool> worked = MaintainStep();
+  Tidy();
+  upkeep_due_ = !worked.ok() || *worked;
+  return worked;
+}
+
+Result<bool> LocalStore::MaintainStep() {
+  if (const Result<bool> moved = RepackOneTable(*heap_, copies_); !moved.ok()) {
+    SuspectMemory();
+  } else if (*moved) {
+    Publish();
+    return true;
+  }
+  heap_->Trim();
+  if (list_stale_) {
+    SHEAF_TRY(WriteList(CurrentList()));
+    return true;
+  }
+  SHEAF_ASSIGN(const bool restored, RestoreStep());
+  return restored ? true : SweepStep();
+}
+
+Result<bool> LocalStore::RestoreStep() {
+  if (!restoration_) {
+    if (damaged_segments_.empty()) return false;
+    std::vector<Restoration::Rewrite> plan = Restoration::Plan(copies_, damaged_segments_);
+    if (plan.empty()) return false;
+    sweep_.reset();
+    restoration_.emplace(env_, NewSegmentNumber(), std::move(plan));
+  }
+  const Result<bool> complete = restoration_->Step();
+  if (complete.ok() && !*complete) return true;
+  if (complete.status().code() == Code::kCorrupt) SuspectMemory();
+  const Status status = complete.ok() ? CommitCompaction(*restoration_) : complete.status();
+  restoration_.reset();
+  SHEAF_TRY(status);
+  return true;
+}
+
+void LocalStore::Purge() {
+  sweep_goal_.purge_through = last_segment_number_;
+  sweep_is_stale_ = true;
+  upkeep_due_ = true;
+}
+
+Result<bool> LocalStore::SweepStep() {
+  if (sweep_) sweep_->KeepTo(SegmentsOf(copies_));
+  if (!sweep_) {
+    Sweep::Plan plan = Sweep::MakePlan(copies_, sweep_goal_);
+    if (plan.walks.empty()) return false;
+    sweep_.emplace(env_, NewSegmentNumber(), std::move(plan), options_.index_seed);
+    sweep_is_stale_ = false;
+  }
+  const Result<bool> complete = sweep_->Step();
+  if (complete.ok() && !*complete) return true;
+  const bool found_work = !complete.ok() || sweep_->changes_any_chain();
+  const Status status = complete.ok() && found_work ? CommitCompaction(*sweep_) : complete.status();
+  if (const std::optional<uint64_t> source = sweep_->damaged_source()) NoteDamaged(*source);
+  // Smaller segments may still fit, and make room for the larger ones.
+  if (status.code() == Code::kNoSpace) sweep_goal_.most_bytes = sweep_->RoomFound();
+  if (status.ok() && (found_work || sweep_goal_.purge_through > 0))
+    sweep_goal_.most_bytes = SweepGoal().most_bytes;
+  if (!found_work && !sweep_is_stale_) sweep_goal_.purge_through = 0;
+  sweep_.reset();
+  SHEAF_TRY(status);
+  return found_work || sweep_is_stale_;
+}
+
+Status LocalStore::CommitCompaction(const Compaction& compaction) {
+  SHEAF_TRY(env_.SyncFolder());
+  CopyList list = CurrentList();
+  for (CopyRecord& record : list.copies) {
+    for (Chain& chain : record.chains) chain = compaction.Translate(chain);
+  }
+  doubtful_segments_.insert(compaction.segment_number());
+  SHEAF_TRY(WriteList(list));
+  for (CopyRecord& record : list.copies) {
+    if (const auto held = copies_.find(record.key); held != copies_.end()) {
+      held->second.record = std::move(record);
+    } else {
+      aside_.Add(record);
+    }
+  }
+  return {};
+}
+
+}  // namespace sheaf
