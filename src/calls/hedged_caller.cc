@@ -108,6 +108,29 @@ bool HedgedCaller::IsOutOfReach(const Call& call) const {
                               [&](PeerId id) { return id < peers_.size() && peers_[id].connected; });
 }
 
+bool HedgedCaller::IsEarly(const Call& call) const {
+  return IsOutOfReach(call) &&
+         std::ranges::any_of(call.candidates.first(call.candidates.size() - call.last_resorts),
+                             [&](PeerId id) { return transport_.IsOnItsWay(id); });
+}
+
+std::optional<PeerId> HedgedCaller::MostNeeded(const std::function<bool(PeerId)>& undialled) const {
+  const auto is_trusted = [&](PeerId id) {
+    return id < peers_.size() && peers_[id].connected && peers_[id].health.trusted();
+  };
+  std::optional<PeerId> best;
+  size_t best_place = kMaxCandidates;
+  for (const Call* call : active_) {
+    const std::span usual = call->candidates.first(call->candidates.size() - call->last_resorts);
+    const size_t place = std::ranges::find_if(usual, undialled) - usual.begin();
+    if (place >= std::min(best_place, usual.size())) continue;
+    if (call->ever_refused_by_ == 0 && std::ranges::any_of(usual, is_trusted)) continue;
+    best = usual[place];
+    best_place = place;
+  }
+  return best;
+}
+
 bool HedgedCaller::Admits(Duration allowed, Time now) {
   if (!defences_ || throttle_.Admits(allowed, now)) return true;
   counters_.throttled.Add();

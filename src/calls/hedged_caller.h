@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -48,6 +49,8 @@ class HedgedCaller {
     virtual void Reconnect(PeerId peer) = 0;
     // Of a connected peer: whether its machine has stopped acknowledging what is sent.
     virtual bool LosesPackets(PeerId /*peer*/) const { return false; }
+    // Of one that is not: whether it has not failed, and only waits for its turn to be dialled or greeted.
+    virtual bool IsOnItsWay(PeerId /*peer*/) const { return false; }
     // For messages: what to call a peer, and why it is not connected, if it has been tried.
     virtual std::string NameOf(PeerId peer) const;
     virtual Status FailureOf(PeerId /*peer*/) const { return {}; }
@@ -154,6 +157,11 @@ class HedgedCaller {
 
   // Whether none of its candidates is connected, but for last resorts.
   bool IsOutOfReach(const Call& call) const;
+  // Whether it is out of reach only because a connection is on its way.
+  bool IsEarly(const Call& call) const;
+
+  // Among the candidates of calls that were refused or trust none, the best placed that is `undialled`.
+  std::optional<PeerId> MostNeeded(const std::function<bool(PeerId)>& undialled) const;
 
   // Whether each that is connected has refused it or sent only a part, again but for last resorts.
   bool AllHaveRefused(const Call& call);

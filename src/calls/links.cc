@@ -15,6 +15,7 @@ constexpr size_t kMostPrefetched = 32;
 constexpr Duration kDialTimeout = 5s;
 constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
+constexpr const char* kWentSilent = "it went silent while connected";
 
 }  // namespace
 
@@ -23,6 +24,7 @@ Links::Links(EventLoop& loop, Owner& owner, Security security, bool defences,
     : loop_(loop), owner_(owner), security_(std::move(security)), caller_(*this, defences, counters) {}
 
 Links::~Links() {
+  loop_.Cancel(turn_timer_);
   for (Link& link : links_) Hang(link);
 }
 
@@ -41,8 +43,14 @@ void Links::Keep(const std::vector<Peer>& peers, Wanted wanted) {
     caller_.OnDisconnected(peer, Error(Code::kUnavailable, peers[peer].info.name, " has moved"), Now());
   }
   wanted_ = std::move(wanted);
-  for (const PeerId peer : wanted_.all) Dial(peer);
+  queue_.clear();
+  for (Link& link : links_) link.queued = false;
+  // Otherwise the whole fleet would queue at one node after another.
+  for (size_t left = wanted_.all.size(); left > 1; --left)
+    std::swap(wanted_.all[left - 1], wanted_.all[random_.Below(left)]);
+  for (const PeerId peer : wanted_.all) DialInTurn(peer);
   DialAsNeeded();
+  DialNext();
 }
 
 void Links::WakeOnlyFor(std::span<const PeerId> last) {
@@ -78,8 +86,9 @@ void Links::ReadMuted() {
 bool Links::any_connected() const { return std::ranges::any_of(links_, &Link::ready); }
 
 bool Links::settled() const {
-  return std::ranges::none_of(
-      links_, [](const Link& link) { return link.connection && !link.ready && !link.backoff.failing(); });
+  return std::ranges::none_of(links_, [](const Link& link) {
+    return (link.connection || link.queued) && !link.ready && !link.backoff.failing();
+  });
 }
 
 void Links::DialAsNeeded() {
@@ -91,6 +100,48 @@ void Links::DialAsNeeded() {
     if (link.ready ? caller_.IsUsable(peer, Now()) : link.connection && !link.slow && !link.backoff.failing())
       ++promising;
   }
+}
+
+void Links::DialInTurn(PeerId peer) {
+  Link& link = links_[peer];
+  // Paused nodes would otherwise take turn after turn from the others.
+  if (wanted_.some.empty() || links_.size() <= kFewPeers || link.was_silent) return Dial(peer);
+  if (link.connection || link.waiting) return;
+  if (link.failure.ok()) caller_.OnFirstDial(peer, Now());
+  link.queued = true;
+  std::ranges::binary_search(wanted_.fallbacks, peer) ? queue_.push_back(peer) : queue_.push_front(peer);
+}
+
+std::optional<PeerId> Links::NextInTurn() {
+  const auto is_usable = [&](PeerId router) { return caller_.IsUsable(router, Now()); };
+  if (std::ranges::binary_search(wanted_.fallbacks, queue_.front()) &&
+      std::ranges::any_of(wanted_.some, is_usable))
+    return std::nullopt;
+  return queue_.front();
+}
+
+void Links::DialNext() {
+  if (queue_.empty()) return;
+  loop_.Cancel(turn_timer_);
+  const std::optional<PeerId> needed =
+      caller_.MostNeeded([&](PeerId peer) { return peer < links_.size() && links_[peer].queued; });
+  const std::optional<PeerId> next = needed ? needed : NextInTurn();
+  if (!next) return;
+  // A dial that no machine has taken costs nobody anything, and must not hold up those to other zones.
+  const size_t taken =
+      std::ranges::count_if(ungreeted_, [&](PeerId peer) { return links_[peer].connection->is_taken(); });
+  const bool awaits_a_router =
+      std::ranges::any_of(wanted_.some, [&](PeerId router) { return links_[router].is_greeting(); });
+  Time due = pace_.NextAt(taken, /*in_need=*/needed && !awaits_a_router);
+  if (const Time now = Now(); now >= due) {
+    std::erase(queue_, *next);
+    links_[*next].queued = false;
+    pace_.OnDial(now);
+    Dial(*next);
+    if (links_[*next].connection) ungreeted_.push_back(*next);
+    due = now + DialPace::kShortestGap;
+  }
+  turn_timer_ = loop_.At(due, [this] { DialNext(); });
 }
 
 // Unless it is connected, on its way, or being left alone.
@@ -133,6 +184,10 @@ void Links::OnOpen(PeerId peer) {
   link.ready = true;
   if (!std::exchange(link.failure, {}).ok()) LogInfo(NameOf(peer), " is back");
   link.backoff.Reset();
+  if (link.peer.kind == PeerKind::kNode) {
+    ungreeted_.clear();
+    pace_.OnGreeted(link.connection->TimeToGreet(Now()), random_.Fraction());
+  }
   caller_.OnConnected(peer, link.peer.kind, Now());
   owner_.OnCallerNews();
 }
@@ -150,6 +205,11 @@ void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
   if (last_called_.size() < kMostPrefetched) last_called_.push_back(peer);
   if (links_[peer].replies_owed++ == 0) owing_.push_back(peer);
   links_[peer].connection->Send(kShardCall, attempt, payload);
+}
+
+bool Links::IsOnItsWay(PeerId peer) const {
+  return peer < links_.size() && links_[peer].failure.ok() &&
+         (links_[peer].queued || links_[peer].is_greeting());
 }
 
 std::string Links::NameOf(PeerId peer) const {
@@ -179,15 +239,14 @@ std::vector<PeerMetrics> Links::States(Time now) const {
   return states;
 }
 
-void Links::Reconnect(PeerId peer) {
-  DialLater(peer, {Code::kUnavailable, "it went silent while connected"});
-}
+void Links::Reconnect(PeerId peer) { DialLater(peer, {Code::kUnavailable, kWentSilent}); }
 
 void Links::DialLater(PeerId peer, const Status& why) {
   Link& link = links_[peer];
   if (std::exchange(link.failure, why).ok())
     LogWarning(link.ready ? "lost " : "cannot reach ", NameOf(peer), ": ", why.message());
   if (link.ready) HurryOthers();
+  link.was_silent = why.message() == kNoGreeting || why.message() == kWentSilent;
   Hang(link);
   DialAfter(peer, link.backoff.Next(random_));
 }
@@ -198,7 +257,9 @@ void Links::DialAfter(PeerId peer, Duration delay) {
   link.waiting = true;
   link.timer = loop_.After(delay, [this, peer] {
     links_[peer].waiting = false;
-    std::ranges::count(wanted_.all, peer) > 0 ? Dial(peer) : DialAsNeeded();
+    if (std::ranges::count(wanted_.all, peer) == 0) return DialAsNeeded();
+    DialInTurn(peer);
+    DialNext();
   });
 }
 
@@ -215,6 +276,7 @@ void Links::Hang(Link& link) {
   loop_.Cancel(link.timer);
   if (link.connection) std::exchange(link.connection, nullptr)->Close();
   link.ready = link.slow = link.muted = false;
+  std::erase(ungreeted_, &link - links_.data());
   if (std::exchange(link.replies_owed, 0) > 0) std::erase(owing_, &link - links_.data());
 }
 

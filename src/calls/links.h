@@ -1,11 +1,13 @@
 // One thread's connections to its peers, kept open ahead of need, under a HedgedCaller.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <span>
 #include <vector>
 
 #include "base/random.h"
+#include "calls/dial_pace.h"
 #include "calls/hedged_caller.h"
 #include "net/backoff.h"
 #include "net/connection.h"
@@ -16,8 +18,13 @@ namespace sheaf {
 
 // A link counts as connected only once the peer has said hello, since the kernel accepts connections for a
 // paused process too. Used on its loop only.
+//
+// A client that has routers dials nodes in turn, at a DialPace. Those that calls wait for go
+// first.
 class Links final : private HedgedCaller::Transport {
  public:
+  static constexpr size_t kFewPeers = 32;  // a cluster of no more is dialled at once
+
   class Owner {
    public:
     // The caller has been told something, so calls may have ended and its next tick moved.
@@ -32,6 +39,7 @@ class Links final : private HedgedCaller::Transport {
     std::vector<PeerId> all;
     std::vector<PeerId> some;  // in order, until `enough` of them are usable
     size_t enough = 0;
+    std::vector<PeerId> fallbacks;  // sorted; those of `all` that get no turn while one of `some` is usable
   };
 
   Links(EventLoop& loop, Owner& owner, Security security, bool defences, HedgedCaller::Counters& counters);
@@ -43,6 +51,8 @@ class Links final : private HedgedCaller::Transport {
   void Keep(const std::vector<Peer>& peers, Wanted wanted);
   // Looks for more of Wanted::some, in place of those that have turned out to be broken.
   void DialAsNeeded();
+  // Dials a node if its turn has come. Call it whenever the caller has started calls or had news.
+  void DialNext();
 
   HedgedCaller& caller() { return caller_; }
 
@@ -66,22 +76,30 @@ class Links final : private HedgedCaller::Transport {
     Peer peer;  // with no address if it is not wanted
     std::shared_ptr<Connection> connection;
     bool ready = false;
-    bool slow = false;     // it has been dialling for so long that another should be tried too
-    bool waiting = false;  // to dial again
+    bool slow = false;        // it has been dialling for so long that another should be tried too
+    bool waiting = false;     // to dial again
+    bool queued = false;      // for its turn
+    bool was_silent = false;  // which is why it last failed
     bool muted = false;
     uint32_t replies_owed = 0;
     Backoff backoff;
     EventLoop::Timer timer;
     Status failure;  // the last since it was open; the first is in the log
+
+    // Its machine has taken the dial, and nothing yet shows that it is more than busy.
+    bool is_greeting() const { return connection && !ready && connection->is_taken() && !was_silent; }
   };
 
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override;
   void Reconnect(PeerId peer) override;
   bool LosesPackets(PeerId peer) const override { return links_[peer].connection->LosesPackets(); }
+  bool IsOnItsWay(PeerId peer) const override;
   std::string NameOf(PeerId peer) const override;
   Status FailureOf(PeerId peer) const override;
 
   void Prefetch(PeerId peer) const;
+  void DialInTurn(PeerId peer);
+  std::optional<PeerId> NextInTurn();
   void Dial(PeerId peer);
   void OnOpen(PeerId peer);
   void OnFailure(PeerId peer, const Status& why);
@@ -100,6 +118,10 @@ class Links final : private HedgedCaller::Transport {
   std::vector<PeerId> to_read_;  // kept for its memory
   std::vector<PeerId> last_called_;
   Wanted wanted_;
+  std::deque<PeerId> queue_;       // fallbacks last
+  std::vector<PeerId> ungreeted_;  // dialled in turn since a node last greeted
+  DialPace pace_;
+  EventLoop::Timer turn_timer_;
   Status last_error_;
   Time hurried_at_;
   Random random_{RandomSeed()};

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/socket.h>
 
+#include <set>
 #include <thread>
 
 namespace sheaf {
@@ -106,6 +107,92 @@ TEST(LinksTest, APeerThatWasFirstDialledJustNowHasNotLongBeenOutOfReach) {
     links.reset();
   });
   servers.Call([&] { ungreeted.clear(); });
+}
+
+// A router and a hundred nodes, all of which greet.
+class ManyLinksTest : public testing::Test {
+ protected:
+  static constexpr PeerId kNodes = 100;
+
+  ManyLinksTest() {
+    for (PeerId node = 1; node <= kNodes; ++node) {
+      peers_.push_back({{std::to_string(node), nodes_->address()}});
+      wanted_.all.push_back(node);
+    }
+    loop_.Call([&] { links_.emplace(loop_, owner_, Security::Insecure(), /*defences=*/true, counters_); });
+  }
+  ~ManyLinksTest() override {
+    loop_.Call([&] { links_.reset(); });
+  }
+
+  std::unique_ptr<Listener> Greeter(Role role) {
+    return *Listener::Open(servers_, "127.0.0.1:0", [this, role](Fd socket) {
+      std::ignore = Connection::Accept(
+          servers_, std::move(socket), Security::Insecure({.role = role}),
+          {.on_frame = [](Connection&, const Frame&) {}, .on_close = [](const Status&) {}});
+    });
+  }
+  // On the loop.
+  std::set<std::string> NodesDialled() {
+    std::set<std::string> names;
+    for (const PeerMetrics& peer : links_->States(Now())) {
+      if (!peer.is_router) names.insert(peer.name);
+    }
+    return names;
+  }
+  template <class Condition>
+  void AwaitOnLoop(Condition condition) {
+    Await([&] {
+      bool holds = false;
+      loop_.Call([&] { holds = condition(); });
+      return holds;
+    });
+  }
+
+  EventLoop servers_{"servers"};
+  const std::unique_ptr<Listener> router_ = Greeter(Role::kRouter);
+  const std::unique_ptr<Listener> nodes_ = Greeter(Role::kShard);
+  std::vector<Peer> peers_ = {{{"router", router_->address()}, PeerKind::kRouter}};
+  Links::Wanted wanted_{.some = {0}, .enough = 1};
+  EventLoop loop_{"links"};
+  IdleOwner owner_;
+  HedgedCaller::Counters counters_;
+  std::optional<Links> links_;
+};
+
+TEST_F(ManyLinksTest, NodesAreDialledInTurn) {
+  loop_.Call([&] {
+    links_->Keep(peers_, wanted_);
+    EXPECT_EQ(NodesDialled().size(), 1);
+  });
+  AwaitOnLoop([&] { return NodesDialled().size() >= 10; });
+}
+
+TEST_F(ManyLinksTest, WithNoRouterToServeMeanwhileAllAreDialledAtOnce) {
+  loop_.Call([&] {
+    links_->Keep(peers_, {.all = wanted_.all});
+    EXPECT_EQ(NodesDialled().size(), kNodes);
+  });
+}
+
+TEST_F(ManyLinksTest, WhileARouterServesAFallbackIsDialledOnlyForACallThatWaitsForIt) {
+  loop_.Call([&] { links_->Keep(peers_, {.some = {0}, .enough = 1}); });
+  AwaitOnLoop([&] { return links_->any_connected(); });
+  loop_.Call([&] {
+    wanted_.fallbacks = wanted_.all;
+    links_->Keep(peers_, wanted_);
+    EXPECT_EQ(NodesDialled().size(), 0);
+
+    const std::array<PeerId, 3> candidates = {70, 20, 90};
+    NotedCall call;
+    call.candidates = candidates;
+    call.wanted_by = call.deadline = Now() + 1h;
+    links_->caller().Start(call, Now());
+    EXPECT_TRUE(links_->caller().IsEarly(call));
+    links_->DialNext();
+    EXPECT_EQ(NodesDialled(), std::set<std::string>{"70"});
+    links_->caller().Cancel(call);
+  });
 }
 
 }  // namespace

@@ -197,6 +197,8 @@ class BatchRunnerTest : public testing::Test,
   std::vector<Sent> sent_;
   std::vector<Sent> probes_;
   std::vector<std::vector<PeerId>> wanted_;  // each time that it changed
+  std::vector<PeerId> fallbacks_;
+  int searches_ = 0;
   int views_asked_ = 0;
   uint64_t newest_told_ = 0;
   std::string teller_;  // the last that was asked for its view
@@ -211,7 +213,10 @@ class BatchRunnerTest : public testing::Test,
  private:
   void Advance() {
     runner_->Advance(now_);
-    if (const std::optional<Links::Wanted> wanted = paths_->TakeWanted()) wanted_.push_back(wanted->all);
+    if (const std::optional<Links::Wanted> wanted = paths_->TakeWanted()) {
+      wanted_.push_back(wanted->all);
+      fallbacks_ = wanted->fallbacks;
+    }
   }
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
     (payload.bytes.empty() ? probes_ : sent_).push_back({peer, attempt, payload.bytes});
@@ -220,10 +225,11 @@ class BatchRunnerTest : public testing::Test,
   Status FailureOf(PeerId peer) const override {
     return peer == being_dialled_ ? Status() : Status(Code::kUnavailable, "it is gone");
   }
+  bool IsOnItsWay(PeerId peer) const override { return peer == being_dialled_; }
   void FetchFrom(const std::string& address) override { teller_ = address; }
   void OnNewer(const std::string& address, Duration /*grace*/) override { teller_ = address; }
   void Seek() override {}
-  void FindNodes() override {}
+  void FindNodes() override { ++searches_; }
   const Currency& currency() const override { return *currency_; }
   void Refresh() override { ++views_asked_; }
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
@@ -1661,6 +1667,28 @@ TEST_F(BatchRunnerTest, ALaneThatIsLeftKeepsItsConnectionsForAWhile) {
   Wait(1min);
   OwnLanesNode();
   EXPECT_THAT(wanted_.back(), testing::Not(Contains(own)));
+}
+
+TEST_F(BatchRunnerTest, ANodeThatIsSlowToGreetIsNoReasonToDialAnotherLaneOrTheSeeds) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  const PeerId own = OwnLanesNode();
+  Disconnect(own);
+  being_dialled_ = own;
+  wanted_.clear();
+  Ask("laned", 1, {.deadline = 100ms});
+  Go();
+  Wait(100ms);
+  EXPECT_THAT(wanted_, SizeIs(0));
+  EXPECT_EQ(searches_, 0);
+}
+
+TEST_F(BatchRunnerTest, WideShardsThatAreWantedForLackOfRoutersAreOnlyFallbacks) {
+  Begin(LookupPath::kAuto, kTwoLanesAndTwoWide);
+  Disconnect(kRouter);
+  Ask("wide", 100, {.deadline = 100ms});
+  Go();
+  EXPECT_THAT(wanted_.back(), SizeIs(3));
+  EXPECT_THAT(fallbacks_, SizeIs(2));
 }
 
 // So there comes a stay that is long enough for connections to open, however slow the network.

@@ -270,17 +270,20 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
   wanted_changed_ |= steering_.TakeLaneChange();
   if (!std::exchange(wanted_changed_, false)) return std::nullopt;
   Links::Wanted wanted{.some = routers_, .enough = connected_routers_};
+  std::vector<PeerId> sparse;
   for (const auto& [identity, known] : known_) {
     const Plan& plan = known.version->manifest().plan;
     for (const Group group : kGroups) {
       const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
       if (!known.called_directly[group] && !for_detour) continue;
+      const bool is_fallback = !for_detour && IsSparse(plan, group == Group::kLaned);
+      std::vector<PeerId>& nodes = is_fallback ? sparse : wanted.all;
       for (uint32_t back = 0;
            back < (options_.all_lanes ? plan.lanes : 1 + uint32_t{steering_.keeps_last_lane()}); ++back) {
         const ShardRange shards =
             ShardsOf(plan, group, (steering_.LaneOf(plan) + plan.lanes - back) % plan.lanes);
         for (const auto& holders : std::span(known.version->holders()).subspan(shards.first, shards.width))
-          wanted.all.insert(wanted.all.end(), holders.begin(), holders.end());
+          nodes.insert(nodes.end(), holders.begin(), holders.end());
         if (group == Group::kWide) break;
       }
     }
@@ -288,8 +291,13 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
   // Ready for the first publish.
   if (known_.empty() && options_.path == LookupPath::kDirect && options_.all_lanes)
     wanted.all = routes_->nodes;
+  for (std::vector<PeerId>* nodes : {&wanted.all, &sparse}) {
+    std::ranges::sort(*nodes);
+    nodes->erase(std::ranges::unique(*nodes).begin(), nodes->end());
+  }
+  std::ranges::set_difference(sparse, wanted.all, std::back_inserter(wanted.fallbacks));
+  wanted.all.insert(wanted.all.end(), wanted.fallbacks.begin(), wanted.fallbacks.end());
   std::ranges::sort(wanted.all);
-  wanted.all.erase(std::ranges::unique(wanted.all).begin(), wanted.all.end());
   connections_wanted_in_process += wanted.all.size() - std::exchange(connections_wanted_, wanted.all.size());
   return wanted;
 }

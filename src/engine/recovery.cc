@@ -33,8 +33,8 @@ void Recovery::OnEnd(Call& call, const Status& ended) {
   // The version is in the view, so a replica that lacks it is only behind.
   const bool behind = ended.code() == Code::kVersionUnavailable || ended.code() == Code::kCorrupt;
   if (behind) call.outcome = Status(Code::kUnavailable, ended.message());
-  if ((behind || ended.code() == Code::kUnavailable) && !call.is_routed())
-    lost_shards_.push_back({call.shard, behind});
+  const bool is_unreachable = ended.code() == Code::kUnavailable && !context_.caller.IsEarly(call);
+  if ((behind || is_unreachable) && !call.is_routed()) lost_shards_.push_back({call.shard, behind});
   if (!ended.ok()) batch_.NoteNews();
 }
 
@@ -63,7 +63,10 @@ std::optional<Recovery::StartAgain> Recovery::Decide(Time now, std::vector<Answe
   // Perhaps the replicas have moved, or the version has retired.
   if (now - batch_.started() >= kWaitBeforeRefreshing || !lost.empty() || RoutersLackTheVersion()) {
     context_.views.Refresh();
-    if (CallsAShardOutOfReach()) context_.views.FindNodes();
+    const auto may_have_moved = [&](const Call& call) {
+      return !call.is_routed() && context_.caller.IsOutOfReach(call) && !context_.caller.IsEarly(call);
+    };
+    if (batch_.AnyCall(may_have_moved)) context_.views.FindNodes();
   }
   Settle(now, answered);
   if (!batch_.empty() && AwaitsARouter() && context_.paths.ShouldLeaveRouters(now)) return StartAgain();

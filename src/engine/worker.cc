@@ -103,6 +103,7 @@ void Worker::Advance(Time now) {
 
 void Worker::Await() {
   auto& [links, paths, runner] = *parts_;
+  links.DialNext();
   if (dozes_) links.WakeOnlyFor(runner.LastAwaited());
   const Time when = std::min(links.caller().next_tick(), runner.next_tick());
   if (std::exchange(tick_at_, when) == when) return;

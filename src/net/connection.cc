@@ -81,6 +81,7 @@ Status Connection::Begin(Fd socket) try {
   {
     const std::lock_guard lock(mutex_);
     socket_ = std::move(socket);
+    taken_at_ = Now();
     keys_ = security_.keys();
     handshaking_ = keys_ != nullptr;
     if (!handshaking_) share_.Join(handlers_.bulk_budget);

@@ -91,6 +91,10 @@ class Connection final : public EventLoop::Watcher,
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }
   bool LosesPackets() const { return socket_.valid() && IsBackingOff(socket_); }
+  // Whether the peer's machine has taken the dial.
+  bool is_taken() const { return socket_.valid(); }
+  // Since then, less the round trips of the handshake and the hellos.
+  Duration TimeToGreet(Time now) const { return now - taken_at_ - (2 * LeastRoundTrip(socket_)); }
   Time last_arrival() const { return arrived_; }
   SendProgress send_progress() const { return SendProgressOf(socket_); }
   void LimitRate(std::optional<double> bytes_per_s) const { LimitSendRate(socket_, bytes_per_s); }
@@ -174,6 +178,7 @@ class Connection final : public EventLoop::Watcher,
   std::shared_ptr<const Keys> keys_;  // those of its handshake
   Grant peer_grant_;
   std::string peer_host_;
+  Time taken_at_;
   std::optional<int64_t> outdated_unix_s_;
   uint64_t changes_judged_ = 0;  // of the identity
   Time arrived_;                 // of the last bytes read

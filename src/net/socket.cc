@@ -115,6 +115,13 @@ bool IsBackingOff(const Fd& socket) {
   return getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
 }
 
+Duration LeastRoundTrip(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return std::chrono::microseconds(std::min(info.tcpi_rtt, info.tcpi_min_rtt));
+}
+
 SendProgress SendProgressOf(const Fd& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -46,6 +46,7 @@ Status SocketError();
 bool AllAcknowledged(const Fd& socket);
 // Whether TCP has timed out on the same packet twice or more. It then waits twice as long each time.
 bool IsBackingOff(const Fd& socket);
+Duration LeastRoundTrip(const Fd& socket);
 
 // Of a socket that this side connected. All zero if the kernel does not say.
 SendProgress SendProgressOf(const Fd& socket);
