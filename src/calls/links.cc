@@ -172,9 +172,16 @@ void Links::Dial(PeerId peer) {
   link.connection = *std::move(dialled);
   link.timer = loop_.After(HedgedCaller::kSilence, [this, peer] {
     links_[peer].slow = true;
-    links_[peer].timer =
-        loop_.After(kDialTimeout, [this, peer] { OnFailure(peer, Error(Code::kUnavailable, kNoGreeting)); });
+    AwaitGreeting(peer, Now() + Connection::kLongestSilence);
     DialAsNeeded();
+  });
+}
+
+// A dial that waits in a busy server's queue would only rejoin it at the end.
+void Links::AwaitGreeting(PeerId peer, Time latest) {
+  links_[peer].timer = loop_.After(kDialTimeout, [this, peer, latest] {
+    if (links_[peer].connection->Delivered() && Now() < latest) return AwaitGreeting(peer, latest);
+    OnFailure(peer, Error(Code::kUnavailable, kNoGreeting));
   });
 }
 

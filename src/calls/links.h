@@ -101,6 +101,7 @@ class Links final : private HedgedCaller::Transport {
   void DialInTurn(PeerId peer);
   std::optional<PeerId> NextInTurn();
   void Dial(PeerId peer);
+  void AwaitGreeting(PeerId peer, Time latest);
   void OnOpen(PeerId peer);
   void OnFailure(PeerId peer, const Status& why);
   void DialLater(PeerId peer, const Status& why);

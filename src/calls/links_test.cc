@@ -109,6 +109,28 @@ TEST(LinksTest, APeerThatWasFirstDialledJustNowHasNotLongBeenOutOfReach) {
   servers.Call([&] { ungreeted.clear(); });
 }
 
+// A slow machine only raises the bound.
+TEST(LinksTest, ADialThatAMachineHasTakenIsRepeatedOnlyAfterTheLongestSilence) {
+  EventLoop loop("links");
+  std::vector<Fd> ungreeted;
+  std::atomic<int> dials = 0;
+  const auto listener = *Listener::Open(loop, "127.0.0.1:0", [&](Fd socket) {
+    ungreeted.push_back(std::move(socket));
+    ++dials;
+  });
+  IdleOwner owner;
+  HedgedCaller::Counters counters;
+  std::optional<Links> links;
+  const Time began = Now();
+  loop.Call([&] {
+    links.emplace(loop, owner, Security::Insecure(), /*defences=*/true, counters);
+    links->Keep({{{"busy", listener->address()}}}, {.all = {0}});
+  });
+  Await([&] { return dials >= 2; });
+  EXPECT_LE(dials, 1 + ((Now() - began) / Connection::kLongestSilence));
+  loop.Call([&] { links.reset(); });
+}
+
 // A router and a hundred nodes, all of which greet.
 class ManyLinksTest : public testing::Test {
  protected:

@@ -58,6 +58,9 @@ class Connection final : public EventLoop::Watcher,
 
   // The longest payload from a caller that may neither publish nor act as a node. The largest read call fits.
   static constexpr size_t kMaxReaderPayloadBytes = size_t{16} << 20;
+  // A peer whose machine takes our bytes may say nothing for this long. Then it may be its replies that are
+  // lost.
+  static constexpr Duration kLongestSilence = 10s;
 
   // On the loop's thread. No handler runs before these return. The loop keeps the connection until it closes.
   // A host name is looked up on another thread, and each of its addresses is tried until one opens.

@@ -10,9 +10,6 @@
 namespace sheaf {
 namespace {
 
-// A peer whose machine takes our bytes may say nothing for this long. Then it may be its replies that are
-// lost.
-constexpr Duration kLongestSilence = 10s;
 // Short, since heartbeats come this way: a node must find a controller that is back before it seems dead.
 constexpr Duration kLongestBackoff = 500ms;
 
@@ -144,7 +141,8 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
   }
 
   static bool IsOnlySlow(const Channel& channel) {
-    return channel.connection->Delivered() && Now() - channel.silent_since.value_or(Now()) < kLongestSilence;
+    return channel.connection->Delivered() &&
+           Now() - channel.silent_since.value_or(Now()) < Connection::kLongestSilence;
   }
 
   void TimeOut(uint64_t id) {
