@@ -9,6 +9,8 @@ namespace {
 
 constexpr size_t kPanelSize = 5;
 constexpr size_t kRouterPanelSize = 2;
+constexpr size_t kManySlowSources = 2 * kRouterPanelSize;  // all that a new client asks
+constexpr Duration kWideningInterval = 1s;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRouterPollInterval = 250ms;
 constexpr Duration kClientPollInterval = kCallerWindow;  // replies tell a client of new versions
@@ -255,9 +257,21 @@ void Directory::AskSeveral() {
   // Only shard nodes can be trusted to say which cluster this is.
   if (!is_bound() && is_first_round && usual_source_ == Source::kRouter)
     ask_some(config_.seeds, kRouterPanelSize);
-  if (in_trouble || asking_.empty()) ask_some(Candidates(true), kPanelSize);
+  if (!in_trouble && !asking_.empty()) return;
+  if (is_bound() && !stand_in_.empty() && !asking_.contains(stand_in_)) return Ask(stand_in_);
+  const size_t further = TakeFurtherSources(since);
+  ask_some(Candidates(true), further);
   if (in_trouble && (in_router_ || !view_ || TakeTurnAtControllers(since, is_first_round)))
-    ask_some(config_.controllers, kPanelSize);
+    ask_some(config_.controllers, view_ ? kPanelSize : further);
+}
+
+// Several servers that are only slow are most likely busy with other clients' handshakes. But they may be
+// paused.
+size_t Directory::TakeFurtherSources(Time unanswered_since) {
+  const bool is_crowded = !in_router_ && rpc_.CountSlowPeers() >= kManySlowSources;
+  if (is_crowded && Now() - kWideningInterval < std::max(unanswered_since, widened_at_)) return 0;
+  widened_at_ = Now();
+  return is_crowded ? 1 : kPanelSize;
 }
 
 // Thousands of running clients lose every server together, so each waits its own time, and then asks seldom.
@@ -334,6 +348,11 @@ void Directory::Remember(const std::string& address, Time asked_at, bool answere
   }
   if (answered) currency_.OnAnswer(source, last_health_, asked_at, Now(), is_outranked);
   const bool doubts = answered && MayBeStale(last_health_);
+  if (!answered || doubts || is_outranked) {
+    if (stand_in_ == address) stand_in_.clear();
+  } else if (source == Source::kNode && usual_source_ == Source::kRouter) {
+    stand_in_ = address;
+  }
 
   const bool has_no_routers = view_ && view_->routers.empty() && config_.routers.empty();
   if (answered && (source == usual_source_ || (source == Source::kNode && has_no_routers))) {

@@ -97,6 +97,7 @@ class Directory final : public ViewSource {
   std::vector<std::string> Candidates(bool widely) const;
   void Poll();
   void AskSeveral();
+  size_t TakeFurtherSources(Time unanswered_since);
   bool TakeTurnAtControllers(Time unanswered_since, bool all_failed);
   void AskNextNodes();
   void Ask(const std::string& address);
@@ -131,6 +132,8 @@ class Directory final : public ViewSource {
   Random random_{RandomSeed()};
   std::string favourite_;           // empty after it failed
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
+  std::string stand_in_;            // a node that has answered soundly, to ask while routers do not
+  Time widened_at_ = Time::min();
   bool wants_better_favourite_ = false;
   bool polls_in_turn_ = false;
   uint32_t model_serial_ = kDefaultModel;  // once there is one and it keeps_model_, for good

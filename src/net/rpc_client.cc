@@ -65,6 +65,11 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     });
   }
 
+  size_t CountSlowPeers() const {
+    return std::ranges::count_if(
+        channels_, [](const auto& entry) { return entry.second->silent_since && IsOnlySlow(*entry.second); });
+  }
+
  private:
   struct Channel {
     std::string address;
@@ -234,6 +239,8 @@ void RpcClient::Call(const std::string& address, uint16_t type, Payload payload,
 void RpcClient::CloseUnused() {
   loop_.Post([state = state_] { state->CloseUnusedSince(Now()); });
 }
+
+size_t RpcClient::CountSlowPeers() const { return state_->CountSlowPeers(); }
 
 Result<Bytes> BlockingRpc::Call(const std::string& address, uint16_t type, Payload payload,
                                 Duration timeout) {

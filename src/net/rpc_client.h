@@ -66,6 +66,8 @@ class RpcClient {
 
   // Any thread. Closes the connections that have no call in flight.
   void CloseUnused();
+  // On the loop. How many peers owe a reply although their machines have taken all that was sent.
+  size_t CountSlowPeers() const;
 
  private:
   class State;

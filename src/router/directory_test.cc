@@ -102,6 +102,49 @@ TEST_F(DirectoryTest, ANewReaderThatReachesOnlyACutOffNodeKeepsToThatNodesModel)
   EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
 }
 
+// A slow machine only raises the bound.
+TEST_F(DirectoryTest, ANewReaderWhoseSourcesAreAllSlowAsksOneMoreASecond) {
+  EventLoop servers("servers");
+  std::vector<Fd> ungreeted;
+  std::atomic<int> dials = 0;
+  std::vector<std::unique_ptr<Listener>> listeners;
+  ClusterConfig config;
+  for (int i = 0; i < 40; ++i) {
+    listeners.push_back(*Listener::Open(servers, "127.0.0.1:0", [&](Fd socket) {
+      ungreeted.push_back(std::move(socket));
+      ++dials;
+    }));
+    (i < 2 ? config.routers : config.seeds).push_back(listeners.back()->address());
+  }
+  const Time began = Now();
+  Start(config);
+  EXPECT_FALSE(directory_->Sync(900ms).ok());
+  const int made = dials;
+  EXPECT_LE(made, 9 + (6 * ((Now() - began) / 1s)));
+  EXPECT_TRUE(Eventually([&] { return dials > made; }));
+  directory_.reset();
+}
+
+TEST_F(DirectoryTest, OneNodeStandsInForDeadRouters) {
+  std::vector<FakeNode> nodes(150);
+  View view{.cluster = kOld, .published = 1, .released = 1};
+  for (const FakeNode& node : nodes) view.nodes.push_back({Cat("node-", view.nodes.size()), node.address()});
+  for (FakeNode& node : nodes) node.SetView(view);
+  EventLoop servers("servers");
+  const auto router = *Listener::Open(servers, "127.0.0.1:0", [](Fd /*socket*/) {});
+  Start({.seeds = {nodes[0].address()}, .routers = {router->address()}});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  const auto was_asked = [](const FakeNode& node) { return node.views_asked > 0; };
+  ASSERT_TRUE(Eventually([&] {
+    size_t asks = 0;
+    for (const FakeNode& node : nodes) asks += node.views_asked;
+    return asks >= 25;
+  }));
+  // Each time that the machine stalls under an ask, five more are rightly asked.
+  EXPECT_LE(std::ranges::count_if(nodes, was_asked), 16);
+  directory_.reset();
+}
+
 class DirectoryAfterRestores : public DirectoryTest {
  protected:
   // The view lists no server, so the reader asks only what its configuration names.

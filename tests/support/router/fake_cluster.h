@@ -29,6 +29,7 @@ class FakeNode {
     server_.Handle(kShardCall, kReadRight,
                    [this](const Bytes& call, const Responder& responder) { OnCall(call, responder); });
     server_.Handle(kGetView, kReadRight, [this](const Bytes&, const Responder& responder) {
+      ++views_asked;
       responder.Reply(GetViewReply{.view = shown_, .cut_overs = cut_overs_});
     });
     server_.AllowUnfounded({kGetView});
@@ -66,6 +67,7 @@ class FakeNode {
   std::atomic<bool> refuses = false;
   std::atomic<bool> answers_for_another_version = false;
   std::atomic<size_t> ids_asked = 0;
+  std::atomic<size_t> views_asked = 0;
   std::atomic<size_t> held_count = 0;
 
  private:
