@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "model/caller_messages.h"
+#include "net/connection.h"
 
 namespace sheaf {
 namespace {
@@ -221,7 +222,12 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
   if (peer.attempts.empty()) {
     if (peer.health.TakeProbe(now)) Probe(id, now);
   } else if (peer.abandoned == peer.attempts.size() && SilenceOf(peer, now) > kSilenceBeforeReconnecting) {
-    Replace(id, now);
+    // A handshake would slow a busy peer more. Further probes show whether it has been cut off since.
+    if (now < peer.doubt_again_at) return;
+    if (SilenceOf(peer, now) > Connection::kLongestSilence || !transport_.HasReceivedAll(id))
+      return Replace(id, now);
+    peer.doubt_again_at = now + kSilenceBeforeReconnecting;
+    Probe(id, now);
   }
 }
 

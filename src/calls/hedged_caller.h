@@ -49,6 +49,8 @@ class HedgedCaller {
     virtual void Reconnect(PeerId peer) = 0;
     // Of a connected peer: whether its machine has stopped acknowledging what is sent.
     virtual bool LosesPackets(PeerId /*peer*/) const { return false; }
+    // Likewise: whether it has acknowledged all of that.
+    virtual bool HasReceivedAll(PeerId /*peer*/) const { return false; }
     // Of one that is not: whether it has not failed, and only waits for its turn to be dialled or greeted.
     virtual bool IsOnItsWay(PeerId /*peer*/) const { return false; }
     // For messages: what to call a peer, and why it is not connected, if it has been tried.
@@ -213,6 +215,7 @@ class HedgedCaller {
     PeerQueue queue;
     Time new_until;                 // from a first dial, unless it fails or the peer replies
     Time lost_at;                   // if it is not connected: when it last was, and not silent
+    Time doubt_again_at;            // a connection that is kept although it is silent
     size_t abandoned = 0;           // attempts with no call
     std::vector<Attempt> attempts;  // oldest first
   };

@@ -51,6 +51,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   }
   void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
   bool LosesPackets(PeerId /*peer*/) const override { return loses_packets_; }
+  bool HasReceivedAll(PeerId /*peer*/) const override { return acknowledges_; }
   Status FailureOf(PeerId peer) const override {
     return {Code::kUnavailable, peer == 0 ? "TLS: certificate verify failed" : "Connection refused"};
   }
@@ -111,6 +112,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   size_t last_resorts_ = 0;
   size_t reply_bytes_ = 0;
   bool loses_packets_ = false;
+  bool acknowledges_ = false;
   Bytes reply_;
   std::vector<Sent> sent_;
   std::vector<uint32_t> times_given_;  // in microseconds
@@ -440,6 +442,36 @@ TEST_F(HedgedCallerTest, ALongSilentConnectionIsReplaced) {
   Wait(2s);
   Start();
   EXPECT_THAT(reconnected_, ElementsAre(0));
+}
+
+class AcknowledgingPeerTest : public HedgedCallerTest {
+ protected:
+  AcknowledgingPeerTest() {
+    acknowledges_ = true;
+    Start();
+    Wait(4ms);
+    Reply(sent_[1]);
+  }
+  size_t ReconnectionsAfter(Duration silence) {
+    for (; silence > 0s; silence -= 100ms) {
+      Wait(100ms);
+      caller_.IsUsable(0, now_);
+    }
+    return reconnected_.size();
+  }
+};
+
+TEST_F(AcknowledgingPeerTest, KeepsItsConnectionThroughSilenceButNotForEver) {
+  EXPECT_EQ(ReconnectionsAfter(9s), 0);
+  EXPECT_FALSE(caller_.IsUsable(0, now_));
+  EXPECT_EQ(ReconnectionsAfter(3s), 1);
+}
+
+TEST_F(AcknowledgingPeerTest, LosesItOnceAProbeIsNotAcknowledged) {
+  EXPECT_EQ(ReconnectionsAfter(3500ms), 0);
+  EXPECT_EQ(std::ranges::count_if(sent_, &Sent::probe), 3);
+  acknowledges_ = false;
+  EXPECT_EQ(ReconnectionsAfter(1s), 1);
 }
 
 TEST_F(HedgedCallerTest, UnderAWaitingCallItIsReplacedOnlyIfItLosesPacketsAndTheCallOutwaitsTheCut) {

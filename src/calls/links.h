@@ -93,6 +93,7 @@ class Links final : private HedgedCaller::Transport {
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override;
   void Reconnect(PeerId peer) override;
   bool LosesPackets(PeerId peer) const override { return links_[peer].connection->LosesPackets(); }
+  bool HasReceivedAll(PeerId peer) const override { return links_[peer].connection->Delivered(); }
   bool IsOnItsWay(PeerId peer) const override;
   std::string NameOf(PeerId peer) const override;
   Status FailureOf(PeerId peer) const override;
