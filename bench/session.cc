@@ -134,18 +134,22 @@ class Session::Run {
     if (watches_servers_ && session_.cluster_->local() != nullptr) {
       trouble.emplace(*session_.cluster_, session_.network_, usage, *meter_, plan_.faults, start);
     }
-    std::thread sampler([&] { Sample(playback, usage); });
-    std::thread publisher([&] { PublishAndAwait(playback, usage); });
-    std::thread referee([&] {
-      if (plan_.stop_early) StopOnceLost(playback);
-    });
-    const Status played = session_.clients_->Play(playback);
+    std::jthread sampler, publisher, referee;
+    Status played;
+    try {
+      sampler = std::jthread([&] { Sample(playback, usage); });
+      publisher = std::jthread([&] { PublishAndAwait(playback, usage); });
+      if (plan_.stop_early) referee = std::jthread([&] { StopOnceLost(playback); });
+      played = session_.clients_->Play(playback);
+    } catch (const std::system_error& error) {
+      played = Error(Code::kNoSpace, "cannot start a thread: ", error.what());
+    }
     if (!played.ok()) abandoned_.Ring();
     played_.Ring();
-    sampler.join();
-    referee.join();
+    sampler = {};
+    referee = {};
     if (trouble && stopped_s_) trouble->Abandon();
-    publisher.join();
+    publisher = {};
     if (trouble) trouble->Finish(tally_);
     SHEAF_TRY(played);
 
