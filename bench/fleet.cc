@@ -58,7 +58,7 @@ class Fleet {
                                   {.rate = options_.rate, .clients = running_ + arrivals_}));
     playback.set_start(Now() + kTimeToConnect);
     SHEAF_TRY(StartRankers(playback));
-    SHEAF_TRY(PlayPhases(playback.start()));
+    PlayPhases(playback.start());
     for (const pid_t pid : rankers_) {
       int status = 0;
       if (waitpid(pid, &status, 0) != pid || status != 0) failures_.emplace_back("a process of rankers died");
@@ -142,7 +142,7 @@ class Fleet {
       attempt.client += running_;
       if (attempt.due >= kLeadIn + kCalm) schedule.push_back(attempt);
     }
-    std::ranges::stable_sort(schedule, {}, &Attempt::due);
+    std::ranges::sort(schedule, {}, &Attempt::due);
     return schedule;
   }
 
@@ -169,6 +169,7 @@ class Fleet {
   }
 
   Status ChooseLeadersZone() {
+    victims_.clear();
     SHEAF_ASSIGN(const ClusterState state, session_->cluster().GetState());
     SHEAF_ASSIGN(const LocalProcess leader, local().Find(state.leader));
     victims_ = local().processes();
@@ -194,7 +195,7 @@ class Fleet {
     return network_->Add(kCutRule, rules);
   }
 
-  Status PlayPhases(Time start) {
+  void PlayPhases(Time start) {
     UsageMeter usage([this] {
       std::vector<ServerProcess> processes = session_->cluster().RunningProcesses();
       for (const pid_t pid : rankers_) processes.push_back({pid, kClientRole});
@@ -206,7 +207,9 @@ class Fleet {
       LogInfo(phase.name);
       usage.Reset();
       const uint64_t accepted = ConnectionsAccepted();
-      SHEAF_TRY(phase.begin());
+      // The figures of a cluster in trouble are the ones that matter.
+      if (const Status begun = phase.begin(); !begun.ok())
+        failures_.push_back(Cat("could not apply ", phase.name, ": ", begun.message()));
       const Duration took = Now() - (start + phase.from);
       if (phase.from + took > phase.until) failures_.push_back(Cat(phase.name, " outlasted its phase"));
       std::this_thread::sleep_until(start + phase.until);
@@ -220,7 +223,6 @@ class Fleet {
                                        {"new_connections", ConnectionsAccepted() - accepted},
                                        {"cpu_s", cpu}}));
     }
-    return {};
   }
 
   // Those that arrive count from the next phase on.
