@@ -155,7 +155,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [pinning-format-1](pinning-format-1.md) | 2027-01-07 | Tests open data that the first release stored. | `tests/golden` | Stands |
 | [sanitizers](sanitizers.md) | 2027-01-05 | ThreadSanitizer ignores gRPC by thread. | `scripts/sanitized.sh` | Stands |
 | [a-shorter-ci](a-shorter-ci.md) | 2027-01-08 | Tests are scheduled one by one, beside the builds. | `.ci/run` | Stands |
-| [network-faults](network-faults.md) | 2027-01-05 | Faults hit all sockets of a process. | `src/faults` | Stands, but netfilter's queue replaced the TUN device |
+| [network-faults](network-faults.md) | 2027-01-05 | Faults hit all sockets of a process. | `bench/faults` | Stands, but netfilter's queue replaced the TUN device |
 | [local-cluster-processes](local-cluster-processes.md) | 2027-01-05 | Locks, not pid files, say who is running. | `src/cluster` | Stands |
 | [a-fair-benchmark](a-fair-benchmark.md) | 2027-01-07 | The benchmark runs quiet rankers, on a trace that grows. | `bench` | Stands |
 | [benchmark-harness](benchmark-harness.md) | 2027-01-05 | Answers are checked afterwards, by digest. | `bench` | Stands, with [other pacing](a-fair-benchmark.md) |

@@ -1,6 +1,6 @@
 # Cutting and slowing one process from outside
 
-Netfilter's queue (`src/faults/packet_queue.h`) has since replaced the TUN device.
+Netfilter's queue (`bench/faults/packet_queue.h`) has since replaced the TUN device.
 
 **The problem.** `isolate` and `slow` must hit everything that one process sends or is sent, on loopback, among
 hundreds of others. Its listening port is not enough: a shard node opens its own connections to controllers and

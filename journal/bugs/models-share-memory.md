@@ -1,11 +1,13 @@
-# One model can take all the nodes' memory (open)
+# One model can take all the nodes' memory
 
 **Found by** a model that listed the known faults; another showed it on a local cluster. With 40 MB on each node, one model held versions of 4 MB until it
 was refused. The default model's rebuild of 8 MB then got `no_space`. The error names the held versions, nothing is lost, and lookups go on.
 
 **Cause.** A node has one budget, first come, first served. Drafts and retry keys are counted by model, and the catalog [keeps room for small ones](full-catalog-stops-other-model.md).
 
-**Why it is open.** No rule that we could derive is safe. These were thought through, and none was built.
+**Fix.** Each model now has [room for its deltas](../room-for-deltas.md), and further held versions leave room for a rebuild. There is still no quota.
+
+**Why it first stayed open.** No rule seemed safe. These were thought through, and none was built.
 
 | Option | Why not |
 |---|---|
@@ -23,4 +25,4 @@ fewer rows. The node's limit counts real bytes, so it refuses rather than dies. 
 On four shards of 40 MB, 500 rows of 64 KiB with IDs picked through `explain` took 33 MB of one shard, and another model's rebuild got `no_space`. With the IDs 0 to 499 it
 was published. 633 chosen rows were refused with `no_space`. Every node stayed up, and the other model's lookups were exact throughout.
 
-**Test.** `test_one_models_held_versions_leave_room_for_anothers_rebuild`, expected to fail.
+**Test.** `test_one_models_held_versions_leave_room_for_anothers_rebuild`.
