@@ -185,6 +185,16 @@ bool Fleet::IsRouterUp(const std::string& name) const {
   return found != routers_.end() && found->second.reachable && now_ - found->second.heard < kRouterSilence;
 }
 
+std::optional<Duration> Fleet::AgeOfYoungestRouterBut(const std::string& name) const {
+  std::optional<Duration> least;
+  for (const auto& [other, router] : routers_) {
+    const std::optional<Duration> uptime = router.last.vitals.uptime;
+    if (other != name && uptime && now_ - router.heard < kRouterSilence)
+      least = std::min(least.value_or(Duration::max()), *uptime);
+  }
+  return least;
+}
+
 Duration Fleet::RouterSilentFor(const std::string& name) const {
   const auto found = routers_.find(name);
   return now_ - (found == routers_.end() ? started_ : found->second.heard);

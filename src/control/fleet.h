@@ -106,6 +106,7 @@ class Fleet {
   void ForgetRouter(const std::string& name) { routers_.erase(name); }
 
   const std::map<std::string, Router>& routers() const { return routers_; }
+  std::optional<Duration> AgeOfYoungestRouterBut(const std::string& name) const;
   bool IsRouterUp(const std::string& name) const;
   Duration RouterSilentFor(const std::string& name) const;
   // Whether it is up, or has had no time to say so, and lacks `version` or a view of `revision`.

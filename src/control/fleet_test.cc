@@ -42,6 +42,18 @@ TEST(Fleet, ARouterThatCannotBeCalledIsAwaitedUntilItsLeaseEnds) {
   EXPECT_FALSE(fleet.RouterLags("router", 2));
 }
 
+TEST(Fleet, ARouterLearnsTheAgeOfItsYoungestLivePeer) {
+  Fleet fleet(1, Time());
+  fleet.OnRouterHeartbeat({.router = {.name = "dead"}, .vitals = {.uptime = 1s}});
+  EXPECT_FALSE(fleet.AgeOfYoungestRouterBut("dead"));
+  fleet.Advance(Time() + kRouterSilence);
+  fleet.OnRouterHeartbeat({.router = {.name = "new"}, .vitals = {.uptime = 5s}});
+  fleet.OnRouterHeartbeat({.router = {.name = "old"}, .vitals = {.uptime = 1h}});
+  fleet.OnRouterHeartbeat({.router = {.name = "oldest"}, .vitals = {.uptime = 2h}});
+  EXPECT_EQ(fleet.AgeOfYoungestRouterBut("old"), 5s);
+  EXPECT_EQ(fleet.AgeOfYoungestRouterBut("new"), 1h);
+}
+
 TEST(Fleet, ARoutersNamesakeDoesNotSpeakForIt) {
   Fleet fleet(1, Time());
   fleet.OnRouterHeartbeat({.router = {.name = "router"}, .version = 1, .process = 1});

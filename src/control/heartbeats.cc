@@ -56,8 +56,9 @@ Status Heartbeats::OnRouterHeartbeat(RouterHeartbeat heartbeat, const Leader::Re
   const auto terms = state_.MayEdit() && state_.SurelyLeads()
                          ? state_.publication->TermsFor(heartbeat.router.name)
                          : std::nullopt;
+  const std::optional<Duration> youngest = term_.fleet.AgeOfYoungestRouterBut(heartbeat.router.name);
   term_.fleet.OnRouterHeartbeat(std::move(heartbeat));
-  reply(Encode(RouterHeartbeatReply{ControllerAddresses(), terms, term_.catalog.Skipped()}));
+  reply(Encode(RouterHeartbeatReply{ControllerAddresses(), terms, term_.catalog.Skipped(), youngest}));
   return {};
 }
 

@@ -67,6 +67,8 @@ struct GrpcMethod {
   size_t max_request_bytes = kSmallRequestBytes;
   // Otherwise it takes one message. If set, the call is finished when the caller has sent its last.
   bool takes_many = false;
+  // Whether its answers go through the connection's ReplyOrder.
+  bool is_ordered = false;
   // Hears of a call that is refused before `serve`. May be null.
   std::function<void(const GrpcCall& call, const Status& why)> on_refusal;
 };

@@ -29,6 +29,11 @@ constexpr int32_t kConnectionWindowBytes = 16 << 20;
 constexpr std::array<uint8_t, 8> kNoticePing = {'g', 'o', ' ', 'a', 'w', 'a', 'y'};
 constexpr Duration kLongestDelivery = 1s;
 
+// If nghttp2 knew of a limit of no calls, it would refuse those that cross it on the wire. So it is given an
+// empty SETTINGS frame, and the other is sent in its place.
+constexpr std::string_view kEmptySettings("\0\0\0\4\0\0\0\0\0", 9);
+constexpr std::string_view kSettingsOfNoCalls("\0\0\6\4\0\0\0\0\0\0\3\0\0\0\0", 15);
+
 using Fields = std::vector<std::pair<std::string_view, std::string>>;
 
 // nghttp2 copies them when they are submitted.
@@ -58,6 +63,12 @@ Fields WithOutcome(Fields fields, GrpcCode code, const std::string& error) {
 Status Checked(ssize_t result) {
   if (result >= 0) return {};
   return Error(Code::kUnavailable, "HTTP/2: ", nghttp2_strerror(static_cast<int>(result)));
+}
+
+// Callers must not all dial again together.
+Duration InSecondHalfOf(Duration whole) {
+  const Duration half = whole / 2;
+  return half + Duration(Random(RandomSeed()).Next() % (half.count() + 1));
 }
 
 std::string_view TextOf(const uint8_t* data, size_t size) {
@@ -108,6 +119,12 @@ struct GrpcConnection::Callbacks {
         self.awaits_pong_ = false;
       });
     }
+    if (frame->hd.type == NGHTTP2_SETTINGS && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) {
+      return Run(user, [&](GrpcConnection& self) {
+        --self.unconfirmed_settings_;
+        self.GiveNoticeIfQuiet();
+      });
+    }
     return RunFor(user, frame->hd.stream_id, [&](GrpcConnection& self, Stream& stream) {
       if (BeginsCall(*frame)) self.OnHeaders(stream);
       if (IsLast(*frame)) self.OnLastByte(stream);
@@ -137,6 +154,7 @@ struct GrpcConnection::Callbacks {
     return Run(user, [&](GrpcConnection& self) {
       self.streams_.erase(id);
       self.order_.OnEnded(id);
+      self.GiveNoticeIfQuiet();
     });
   }
 
@@ -210,12 +228,8 @@ GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe 
       pipe_(std::move(pipe)),
       host_(PeerHost(pipe_.socket())),
       gate_(setting.security),
-      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_memory)) {
-  if (setting.connection_age == 0s) return;
-  // Callers that came together must not all dial again together.
-  const Duration half = setting.connection_age / 2;
-  old_at_ = Now() + half + Duration(Random(RandomSeed()).Below(half.count()));
-}
+      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_memory)),
+      redial_delay_(InSecondHalfOf(setting.redial.within)) {}
 
 GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
 
@@ -245,6 +259,7 @@ void GrpcConnection::Close() {
   if (std::exchange(closed_, true)) return;
   const std::shared_ptr<GrpcConnection> self = shared_from_this();  // the loop may hold the last reference
   loop_.Cancel(timer_);
+  loop_.Cancel(pause_timer_);
   if (!awaits_pacer_) loop_.Unwatch(pipe_.socket().get());
   place_.Release();
   pipe_.Close();
@@ -293,13 +308,20 @@ Status GrpcConnection::StartSession() {
   SHEAF_TRY(ConnectionQuota::OfProcess().Admit(place_, pipe_.socket(), peer ? peer->holder : "", host_));
   gate_.SetCertificate(pipe_.PeerCertificate(), peer);
   SHEAF_TRY(Callbacks::NewSession(*this));
-  const std::array<nghttp2_settings_entry, 2> settings = {
-      {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCalls},
-       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindowBytes}}};
-  SHEAF_TRY(Checked(nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size())));
+  SHEAF_TRY(SendSettings(/*allows_calls=*/true));
   if (std::exchange(has_given_notice_, false)) GiveNotice();
   return Checked(
       nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kConnectionWindowBytes));
+}
+
+Status GrpcConnection::SendSettings(bool allows_calls) {
+  const std::array<nghttp2_settings_entry, 2> settings = {
+      {{NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCalls},
+       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindowBytes}}};
+  ++unconfirmed_settings_;
+  paused_ = !allows_calls;
+  return Checked(nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(),
+                                         allows_calls ? settings.size() : 0));
 }
 
 void GrpcConnection::Transmit() {
@@ -342,7 +364,8 @@ Status GrpcConnection::WriteSome() {
     const ssize_t size = nghttp2_session_mem_send(session_, &data);
     SHEAF_TRY(Checked(size));
     if (size == 0) break;
-    output += TextOf(data, size);
+    const std::string_view frame = TextOf(data, size);
+    output += frame == kEmptySettings ? kSettingsOfNoCalls : frame;
   }
   if (!output.empty()) SHEAF_TRY(pipe_.Write(output));
   unsent_.Force(pipe_.has_unsent() ? kBytesPerWrite : 0);
@@ -405,6 +428,37 @@ void GrpcConnection::WatchForStall() {
   });
 }
 
+// Dialling again
+
+bool GrpcConnection::OrderIsDispensable() const {
+  return order_.IsDispensable(Now() - setting_.redial.settling);
+}
+
+void GrpcConnection::PauseIfDue() {
+  if (setting_.redial.within == 0s) return;
+  const Time started = setting_.peer_started_at();
+  const bool may_have_missed_it = began_ < started + (setting_.redial.within / 2);
+  if (!may_have_missed_it || loop_.turn_began() < std::max(started, resumed_at_) + redial_delay_) return;
+  if (paused_ || has_given_notice_ || !OrderIsDispensable()) return;
+  pause_timer_ = loop_.After(setting_.redial.longest_pause, [this] { Resume(); });
+  std::ignore = SendSettings(/*allows_calls=*/false);  // What is not sent is never confirmed.
+}
+
+void GrpcConnection::GiveNoticeIfQuiet() {
+  const auto is_ordered = [](const auto& entry) {
+    return entry.second.method != nullptr && entry.second.method->is_ordered;
+  };
+  if (paused_ && unconfirmed_settings_ == 0 && std::ranges::none_of(streams_, is_ordered) &&
+      OrderIsDispensable())
+    GiveNotice();
+}
+
+void GrpcConnection::Resume() {
+  if (has_given_notice_) return;
+  resumed_at_ = Now();
+  SendSettings(/*allows_calls=*/true).ok() ? TransmitSoon() : Close();
+}
+
 // Calls
 
 GrpcConnection::Stream* GrpcConnection::Find(int32_t id) {
@@ -435,8 +489,8 @@ void GrpcConnection::OnHeaders(Stream& stream) {
   // Dialling again would bring the caller's new certificate. Its library repeats a call that was not taken.
   if (gate_.is_disowned()) return GoAwayAfter(std::max(stream.call.id() - 2, 0));
   if (gate_.is_expiring() && !admitted.ok()) GoAwayAfter(stream.call.id());
-  // A library also looks its server's name up again only when a connection ends.
-  if (gate_.is_expiring() || loop_.turn_began() >= old_at_) GiveNotice();
+  if (gate_.is_expiring()) GiveNotice();
+  PauseIfDue();
   if (!admitted.ok()) return Refuse(stream, admitted);
   const auto hold = [&stream](size_t bytes) { return stream.received.Set(Holdings::kUpkeepBytes + bytes); };
   if (const Status held = hold(0); !held.ok()) return Refuse(stream, held);

@@ -13,14 +13,26 @@
 #include "grpc/call.h"
 #include "grpc/gate.h"
 #include "grpc/pipe.h"
+#include "grpc/request_headers.h"
 #include "net/connection_quota.h"
+#include "net/handshake_pacer.h"
 
 struct nghttp2_session;
 
-#include "grpc/request_headers.h"
-#include "net/handshake_pacer.h"
-
 namespace sheaf {
+
+// A library finds a new router only when a connection ends. But nothing orders the answers on two
+// connections. So one first has its caller queue new calls, and gives notice only behind its last answer
+// (journal/ending-grpc-connections.md).
+struct GrpcRedial {
+  // After another router has started: between half of this and all of it, so that DNS has it. 0 means never.
+  Duration within = 2min;
+  // How long the connection must have had its versions. By then every router has them, or says that it is in
+  // doubt.
+  Duration settling = 10s;
+  // If its lookups take longer to end, it takes calls again, and tries later.
+  Duration longest_pause = 100ms;
+};
 
 // What a server's connections share.
 struct GrpcSetting {
@@ -28,7 +40,8 @@ struct GrpcSetting {
   GrpcMethods methods;
   std::shared_ptr<MemoryBudget> budget;
   MemoryPart connection_memory;
-  Duration connection_age{};  // 0 means any
+  GrpcRedial redial;
+  std::function<Time()> peer_started_at;
 };
 
 // Used on its loop only, which keeps it alive until it closes.
@@ -87,6 +100,7 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   void Serve(uint32_t events);
   Status Take(std::string_view bytes);
   Status StartSession();
+  Status SendSettings(bool allows_calls);
   void GoAwayAfter(int32_t last_call);
   void Linger();
   void Transmit();
@@ -98,6 +112,11 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   void ResetUnreadHoldUps();
   void WatchForStall();
   bool AwaitsCaller() const;
+
+  bool OrderIsDispensable() const;
+  void PauseIfDue();
+  void GiveNoticeIfQuiet();
+  void Resume();
 
   Stream* Find(int32_t id);
   void OnNewStream(int32_t id);
@@ -130,7 +149,12 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   bool watches_for_stall_ = false;
   Time last_progress_;
   bool transmits_soon_ = false;
-  Time old_at_ = kNever;
+  const Time began_ = Now();
+  const Duration redial_delay_;
+  Time resumed_at_ = Time::min();
+  bool paused_ = false;  // the caller is told to begin no call
+  EventLoop::Timer pause_timer_;
+  int unconfirmed_settings_ = 0;
   bool has_given_notice_ = false;
   int32_t last_call_ = INT32_MAX;  // that will be taken
   bool lingering_ = false;

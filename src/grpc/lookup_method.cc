@@ -128,7 +128,9 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
     Uid& read = order->OriginRead(lookup_.model);
     const bool means_another =
         lookup_.cluster.empty() ? !read.empty() && read != asked_of_ : lookup_.cluster != cluster;
-    if (means_another && (lookup_.exact_version || lookup_.min_version != 0U)) {
+    const bool names_version = lookup_.exact_version || lookup_.min_version != 0U;
+    if (names_version) order->SetReliesOnOrigin(lookup_.model, lookup_.cluster.empty());
+    if (means_another && names_version) {
       return Fail(Error(Code::kVersionUnavailable,
                         "the cluster has been made anew, and its numbers name other "
                         "versions; start again from min_version 0"));
@@ -182,6 +184,7 @@ GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, const Security& securi
               },
           .rights = kReadRight,
           .max_request_bytes = kMaxRequestBytes,
+          .is_ordered = true,
           .on_refusal = [callers](const GrpcCall& call,
                                   const Status& why) { Tally(callers, call).End(why, /*complete=*/false); }};
 }

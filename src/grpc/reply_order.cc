@@ -1,5 +1,6 @@
 #include "grpc/reply_order.h"
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -12,11 +13,17 @@ uint64_t ReplyOrder::Floor(const std::string& model) const {
 
 void ReplyOrder::Add(const std::string& model, uint64_t version, int32_t call, std::function<void()> send) {
   Model& own = models_[model];
-  own.floor = version;
+  if (std::exchange(own.floor, version) != version) own.floor_since = Now();
   const bool is_turn =
       own.answers.empty() || (own.answers.back().version == version && !own.answers.back().send);
   places_[call] = {&own, own.answers.insert(own.answers.end(), {version, call, is_turn ? nullptr : send})};
   if (is_turn) send();
+}
+
+bool ReplyOrder::IsDispensable(Time known_until) const {
+  return std::ranges::all_of(models_, [&](const auto& entry) {
+    return entry.second.floor_since <= known_until && !entry.second.relies_on_origin;
+  });
 }
 
 std::vector<int32_t> ReplyOrder::HoldingUp() const {

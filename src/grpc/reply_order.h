@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "net/hello.h"
 
 namespace sheaf {
@@ -21,6 +22,10 @@ class ReplyOrder {
   void ResetFloor(const std::string& model) { models_[model].floor = 0; }
   // The origin of the cluster whose numbers the caller knows. Empty until it has been answered.
   Uid& OriginRead(const std::string& model) { return models_[model].origin; }
+  // Whether the last call that named a version left it to the connection to know of which cluster.
+  void SetReliesOnOrigin(const std::string& model, bool relies) { models_[model].relies_on_origin = relies; }
+  // Whether the caller needs nothing that is kept here, if it and all routers know the floors of that time.
+  bool IsDispensable(Time known_until) const;
   // The calls whose answers are being sent, and keep a newer one waiting.
   std::vector<int32_t> HoldingUp() const;
 
@@ -38,7 +43,9 @@ class ReplyOrder {
   };
   struct Model {
     uint64_t floor = 0;
+    Time floor_since;
     Uid origin;
+    bool relies_on_origin = false;
     std::list<Answer> answers;  // in the order added
   };
 

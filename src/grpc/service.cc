@@ -52,9 +52,12 @@ GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& secur
 
 GrpcService::GrpcService(const Security& security, const Backend& backend, const GrpcLimits& limits)
     : limits_(limits),
-      setting_{security, MethodsOf(backend, security, stopping_),
-               std::make_shared<MemoryBudget>(limits.memory.total), limits.memory.connection,
-               limits.connection_age} {}
+      setting_{security,
+               MethodsOf(backend, security, stopping_),
+               std::make_shared<MemoryBudget>(limits.memory.total),
+               limits.memory.connection,
+               limits.redial,
+               backend.peer_started_at} {}
 
 Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address, const Security& security,
                                                         int threads, const Backend& backend,

@@ -17,9 +17,7 @@ namespace sheaf {
 
 struct GrpcLimits {
   GrpcMemoryLimits memory;
-  // After between half of this and all of it, a connection's next call makes its caller dial again, and so
-  // find the routers that were added. 0 means never.
-  Duration connection_age = 2min;
+  GrpcRedial redial;
   // When the service stops: how long callers have to hear of that, and then how long their calls may take.
   Duration notice = 1s;
   Duration last_calls = GrpcCall::kLongestDeadline;
@@ -36,6 +34,7 @@ class GrpcService {
     RouterLookup lookup;
     std::function<void(Time wanted_by, OnListed)> list;
     std::function<Status()> ready;
+    std::function<Time()> peer_started_at;
   };
 
   static Result<std::unique_ptr<GrpcService>> Start(const std::string& address, const Security& security,

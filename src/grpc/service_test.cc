@@ -34,9 +34,9 @@ std::string FrameOf(uint8_t type, uint8_t flags, uint32_t stream, std::string_vi
   return Cat(AsText(std::as_bytes(std::span(start))), AsText(std::as_bytes(std::span(&id, 1))), payload);
 }
 
-std::string LookupOf(size_t ids) {
+std::string LookupOf(size_t ids, uint64_t min_version = 0) {
   v1::LookupRequest request;
-  request.set_min_version(0);
+  request.set_min_version(min_version);
   request.add_tables()->mutable_ids()->Resize(static_cast<int>(ids), 7);
   return Framed(request);
 }
@@ -93,7 +93,8 @@ class GrpcServiceTest : public testing::Test {
                                    {.callers = std::make_shared<Callers>(),
                                     .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
                                     .list = [](Time, const GrpcService::OnListed& done) { done({}, false); },
-                                    .ready = [] { return Status(); }},
+                                    .ready = [] { return Status(); },
+                                    .peer_started_at = [this] { return peer_started_at_.load(); }},
                                    limits);
   }
   Asked Next() {
@@ -106,6 +107,11 @@ class GrpcServiceTest : public testing::Test {
   const std::string& address() const { return service_->address(); }
   void Refound() { security_.identity().SetFounding(Uid::New()); }
   void SetHealth(Health health) { security_.identity().SetHealth(health); }
+  void StartPeerAfter(TestCaller& caller) {
+    caller.CatchUp();
+    peer_started_at_ = Now();
+    caller.CatchUp();  // so that the next call comes in a later turn
+  }
   void Stop() { service_.reset(); }
 
  private:
@@ -119,6 +125,7 @@ class GrpcServiceTest : public testing::Test {
   std::mutex mutex_;
   std::condition_variable arrived_;
   std::deque<Asked> asked_;
+  std::atomic<Time> peer_started_at_ = Time::min();
   const Security security_ = Security::Insecure({.role = Role::kRouter});
   std::unique_ptr<GrpcService> service_;
 };
@@ -387,18 +394,68 @@ TEST_F(GrpcServiceTest, AnswersAreReservedWithinTheLimitOfTheMoment) {
   EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
 }
 
-TEST_F(GrpcServiceTest, AnOldConnectionGetsNoticeAndLosesNoCallThatCrossesIt) {
-  Start({.connection_age = 2ns});
+TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionGetsNoticeOnlyBehindItsLastAnswerAndLosesNoCall) {
+  Start({.redial = {.within = 2ns, .settling = 0s, .longest_pause = 1h}});
   TestCaller caller(address());
+  StartPeerAfter(caller);
+  caller.Start("/grpc.health.v1.Health/Watch", std::string(5, 0));
   const int32_t first = caller.Start(kLookup, LookupOf(1));
   const Asked slow = Next();
-  const int32_t crossing = caller.Start(kLookup, LookupOf(1));
+  const int32_t second = caller.Start(kLookup, LookupOf(1));
   Next().Answer(1);
-  EXPECT_EQ(VersionOf(caller.Await(crossing)), 1U);
-  caller.AwaitGoAways(2);
+  EXPECT_EQ(VersionOf(caller.Await(second)), 1U);
+  caller.CatchUp();
+  EXPECT_EQ(caller.allowed_calls(), 0U);
+  EXPECT_THAT(caller.go_aways, ElementsAre());
   slow.Answer(1);
-  EXPECT_EQ(VersionOf(caller.Await(first)), 1U);
-  EXPECT_THAT(caller.go_aways, ElementsAre(INT32_MAX, crossing));
+  caller.AwaitGoAways(2);
+  EXPECT_EQ(VersionOf(caller.calls[first]), 1U);
+  EXPECT_THAT(caller.go_aways, ElementsAre(INT32_MAX, second));
+}
+
+TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionTakesCallsAgainIfALookupIsSlow) {
+  Start({.redial = {.within = 2ns, .settling = 0s, .longest_pause = 1ms}});
+  TestCaller caller(address());
+  StartPeerAfter(caller);
+  const int32_t id = caller.Start(kLookup, LookupOf(1));
+  const Asked slow = Next();
+  caller.CatchUp();
+  EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
+  EXPECT_THAT(caller.go_aways, ElementsAre());
+  slow.Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
+}
+
+TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionStaysWhileItsVersionIsNew) {
+  Start({.redial = {.within = 2ns, .settling = 1h, .longest_pause = 1h}});
+  TestCaller caller(address());
+  StartPeerAfter(caller);
+  const int32_t id = caller.Start(kLookup, LookupOf(1));
+  Next().Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
+  caller.CatchUp();
+  EXPECT_THAT(caller.go_aways, ElementsAre());
+}
+
+TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionStaysIfItAloneKnowsWhichClusterItsCallerMeans) {
+  Start({.redial = {.within = 2ns, .settling = 0s, .longest_pause = 1h}});
+  TestCaller caller(address());
+  StartPeerAfter(caller);
+  const int32_t id = caller.Start(kLookup, LookupOf(1, /*min_version=*/1));
+  Next().Answer(1);
+  EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
+  caller.CatchUp();
+  EXPECT_THAT(caller.go_aways, ElementsAre());
+}
+
+TEST_F(GrpcServiceTest, AConnectionStaysIfNoRouterHasStartedSinceItBegan) {
+  Start({.redial = {.within = 2ns, .settling = 0s, .longest_pause = 1h}});
+  TestCaller earlier(address());
+  StartPeerAfter(earlier);
+  TestCaller caller(address());
+  EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
+  caller.CatchUp();
+  EXPECT_THAT(caller.go_aways, ElementsAre());
 }
 
 TEST_F(GrpcServiceTest, AServiceThatStopsGivesNoticeEndsWatchesAndFinishesItsCalls) {

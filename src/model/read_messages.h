@@ -131,10 +131,11 @@ struct LeaseTerms {
 };
 
 struct RouterHeartbeatReply {
-  std::vector<std::string> controllers;  // the addresses of those that are running
-  std::optional<LeaseTerms> lease;       // from a leader with proof, to a router that its catalog lists
-  NumberSet skipped;                     // as in the catalog
-  SHEAF_FIELDS(controllers, lease, skipped)
+  std::vector<std::string> controllers;   // the addresses of those that are running
+  std::optional<LeaseTerms> lease;        // from a leader with proof, to a router that its catalog lists
+  NumberSet skipped;                      // as in the catalog
+  std::optional<Duration> youngest_peer;  // the shortest uptime of the other routers
+  SHEAF_FIELDS(controllers, lease, skipped, youngest_peer)
 };
 
 struct RouterHeartbeat {

@@ -402,6 +402,7 @@ void Router::Beat() {
                 if (!reply->lease) return;
                 beats_without_lease_ = 0;
                 led_at_ = sent;
+                if (const std::optional<Duration> age = reply->youngest_peer) peer_started_at_ = sent - *age;
                 missed_ = 0;
                 lease_.OnTerms(sent, *reply->lease);
                 UpdateLease();

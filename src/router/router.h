@@ -44,6 +44,8 @@ class Router {
   // which it waits briefly, and not beyond `wanted_by`.
   void List(Time wanted_by, OnListed done);
   Status Readiness();
+  // Any thread. When the youngest of the other routers started, by the leader's word.
+  Time peer_started_at() const { return peer_started_at_; }
   const std::shared_ptr<Callers>& callers() const { return callers_; }
 
   // For slow, occasional work.
@@ -85,6 +87,7 @@ class Router {
   std::mutex unknown_mutex_;
   std::vector<NamedLookup> of_unknown_models_;  // guarded by unknown_mutex_
   const uint64_t process_ = RandomSeed();
+  std::atomic<Time> peer_started_at_ = Time::min();
   const Security security_;
   const std::unique_ptr<ServedModels> models_;
   Engine& engine_;  // the default model's

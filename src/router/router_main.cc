@@ -26,8 +26,8 @@ Status RunRouter(const ConfigFile& file) {
   if (engine.threads == std::ssize(AllowedCpus())) engine.cpus = AllowedCpus();
   const std::string grpc_listen = file.String("grpc_listen");
   GrpcLimits grpc_limits;
-  grpc_limits.connection_age =
-      1s * file.Integer("grpc_connection_age_s", grpc_limits.connection_age / 1s, 0, 24h / 1s);
+  grpc_limits.redial.within =
+      1s * file.Integer("grpc_redial_within_s", grpc_limits.redial.within / 1s, 0, 24h / 1s);
   if (node.seeds.empty()) file.Reject("seeds", "must list at least one shard node");
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kRouter));
@@ -52,12 +52,14 @@ Status RunRouter(const ConfigFile& file) {
   };
   std::unique_ptr<GrpcService> grpc;
   if (!grpc_listen.empty()) {
-    SHEAF_ASSIGN(grpc, GrpcService::Start(grpc_listen, security, engine.threads,
-                                          {.callers = router.callers(),
-                                           .lookup = std::bind_front(&Router::Lookup, &router),
-                                           .list = std::bind_front(&Router::List, &router),
-                                           .ready = ready},
-                                          grpc_limits));
+    SHEAF_ASSIGN(grpc,
+                 GrpcService::Start(grpc_listen, security, engine.threads,
+                                    {.callers = router.callers(),
+                                     .lookup = std::bind_front(&Router::Lookup, &router),
+                                     .list = std::bind_front(&Router::List, &router),
+                                     .ready = ready,
+                                     .peer_started_at = std::bind_front(&Router::peer_started_at, &router)},
+                                    grpc_limits));
   }
   SHEAF_ASSIGN(const auto http, HttpEndpoint::Start(router.loop(), node.http_listen, {.ready = ready}));
   LogInfo("router ", node.name, " listens on ", router.address());

@@ -98,6 +98,20 @@ class TestCaller {
   void AwaitGoAways(size_t count) {
     while (go_aways.size() < count && Receive()) Send();
   }
+  // Reads all that the server says to what was sent so far. It takes two pings, since one overtakes other
+  // frames.
+  void CatchUp() {
+    for (const size_t goal = pongs_ + 2; pongs_ < goal;) {
+      nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, nullptr);
+      for (const size_t before = pongs_; pongs_ == before;) {
+        Send();
+        if (!Receive()) return;
+      }
+    }
+  }
+  uint32_t allowed_calls() const {
+    return nghttp2_session_get_remote_settings(session_, NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS);
+  }
   // From now on, only a call's own window holds its answer back.
   void WidenConnection() {
     nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, 1 << 30);
@@ -169,8 +183,9 @@ class TestCaller {
   }
 
   static int OnFrame(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* user) {
-    if (frame->hd.type == NGHTTP2_GOAWAY)
-      static_cast<TestCaller*>(user)->go_aways.push_back(frame->goaway.last_stream_id);
+    auto& self = *static_cast<TestCaller*>(user);
+    if (frame->hd.type == NGHTTP2_GOAWAY) self.go_aways.push_back(frame->goaway.last_stream_id);
+    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) ++self.pongs_;
     return 0;
   }
 
@@ -184,6 +199,7 @@ class TestCaller {
   Fd socket_;
   nghttp2_session* session_ = nullptr;
   bool opens_windows_ = true;
+  size_t pongs_ = 0;
 };
 
 }  // namespace sheaf
