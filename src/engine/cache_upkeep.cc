@@ -14,6 +14,8 @@ constexpr Duration kRestAfterShortage = 1s;
 constexpr int kBulkNiceness = 10;
 constexpr uint64_t kRowsPerCachedRow = 1000;
 constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
+// Its place in two versions' indexes, and its counters (journal/a-cache-of-real-size.md).
+constexpr uint64_t kOverheadPerRow = (2 * 14) + 50;
 // Thousands of clients refill at each cut-over, each at about the rate of its own lookups.
 constexpr CacheKeeper::Options kClientPace{.fills = {.lookups_at_once = 2, .bytes_per_s = 100'000'000},
                                            .longest_start_delay = 200ms};
@@ -30,9 +32,18 @@ CacheKeeper::Options KeeperOptions(const CacheUpkeep::Options& upkeep) {
   return options;
 }
 
-uint64_t DefaultCacheBytes(const Manifest& manifest, bool in_router) {
+uint64_t Scaled(uint64_t bytes, double factor) {
+  return static_cast<uint64_t>(factor * static_cast<double>(bytes));
+}
+
+uint64_t BytesOfAllRows(const Manifest& manifest) {
   uint64_t bytes = 0;
   for (const TableEntry& table : manifest.tables) bytes += table.rows * CacheBytesPerRow(table);
+  return bytes;
+}
+
+uint64_t DefaultCacheBytes(const Manifest& manifest, bool in_router) {
+  const uint64_t bytes = BytesOfAllRows(manifest);
   return std::min(bytes / kRowsPerCachedRow, in_router ? bytes : kClientCacheBytes);
 }
 
@@ -119,15 +130,28 @@ void CacheUpkeep::NoteOlderReads() {
   }
 }
 
-uint64_t CacheUpkeep::CacheBytes() const {
-  if (!options_.cache_bytes) return DefaultCacheBytes(newest_->manifest(), options_.in_router);
-  return static_cast<uint64_t>(share_ * static_cast<double>(*options_.cache_bytes));
+uint64_t CacheUpkeep::ReviewCacheBytes() {
+  const Manifest& manifest = newest_->manifest();
+  const uint64_t wanted = options_.cache_bytes ? Scaled(*options_.cache_bytes, share_)
+                                               : DefaultCacheBytes(manifest, options_.in_router);
+  const uint64_t filled = std::min(wanted, BytesOfAllRows(manifest));
+  const uint64_t memory = (2 * filled) + (kOverheadPerRow * RowsThatFit(manifest, filled));
+  wanted_memory_ = memory;
+  cache_bytes_ =
+      memory <= memory_ ? wanted : Scaled(filled, static_cast<double>(memory_) / static_cast<double>(memory));
+  return cache_bytes_;
+}
+
+void CacheUpkeep::SetMemory(uint64_t bytes) {
+  loop_.Post([this, bytes] {
+    if (std::exchange(memory_, bytes) != bytes && newest_) keeper_.Resize(ReviewCacheBytes());
+  });
 }
 
 void CacheUpkeep::SetShare(double share) {
   loop_.Post([this, share] {
     share_ = share;
-    if (newest_) keeper_.Resize(cache_bytes_ = CacheBytes());
+    if (newest_) keeper_.Resize(ReviewCacheBytes());
   });
 }
 
@@ -137,8 +161,7 @@ void CacheUpkeep::OnRoutes(std::vector<VersionPtr> versions, std::vector<std::st
   newest_number_ = newest_->number();
   versions.pop_back();
   older_ = std::move(versions);
-  cache_bytes_ = CacheBytes();
-  keeper_.SetNewest(newest_, cache_bytes_);
+  keeper_.SetNewest(newest_, ReviewCacheBytes());
   if (link_) link_->SetRouters(std::move(routers));
 }
 

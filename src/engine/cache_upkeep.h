@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "base/memory_ledger.h"
 #include "cache/traffic_tally.h"
 #include "engine/cache_keeper.h"
 #include "engine/hot_list_keeper.h"
@@ -34,6 +35,9 @@ class CacheUpkeep final : private CacheKeeper::Host {
     CacheUse use = CacheUse::kBusy;
   };
 
+  // For all of a server's caches.
+  static constexpr MemoryPart kMemory{.one_in = 2};
+
   // A shortage of threads throws, as it does for an EventLoop.
   CacheUpkeep(CacheKeeper::Host& host, EventLoop& loop, const Security& security, Options options);
   CacheUpkeep(const CacheUpkeep&) = delete;
@@ -44,6 +48,10 @@ class CacheUpkeep final : private CacheKeeper::Host {
   void SetRoutes(const Routes& routes);
   // Of Options::cache_bytes, where several engines share that. At first it is all.
   void SetShare(double share);
+  // What the cache would take in a cut-over, if memory were no object.
+  uint64_t wanted_memory() const { return wanted_memory_; }
+  // The cache shrinks to fit this. At first it is all of kMemory.
+  void SetMemory(uint64_t bytes);
   // Offers a lookup that the version can answer. Nearly all are declined, at the cost of a count.
   void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now);
   // Before the loop stops. A client that has made only a lookup or so waits briefly for its sample to arrive.
@@ -66,7 +74,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   void Submit(PendingLookup lookup) override { host_.Submit(std::move(lookup)); }
   void OnCaches(const VersionId& warm, CacheKeeper::Caches caches) override;
   void OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers);
-  uint64_t CacheBytes() const;
+  uint64_t ReviewCacheBytes();
   void CountOlderRead(uint64_t version, size_t ids);
   void NoteOlderReads();
   void TakeSamples();
@@ -83,6 +91,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   std::atomic<uint64_t> reports_ = 0;
   std::atomic<uint64_t> newest_number_ = 0;
   std::atomic<uint64_t> filled_version_ = 0;
+  std::atomic<uint64_t> wanted_memory_ = 0;
   std::atomic<bool> older_was_read_ = false;
   std::array<std::atomic<uint64_t>, 64> older_ids_{};  // read in this second, by version, modulo its size
 
@@ -95,6 +104,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   VersionPtr newest_;  // perhaps only coming
   uint64_t cache_bytes_ = 0;
   double share_ = 1;
+  uint64_t memory_ = kMemory.bytes();
   CacheKeeper keeper_;
   std::unique_ptr<HotListKeeper> own_lists_;  // a client has one only once it has been cut off
   std::unique_ptr<HotListLink> link_;         // a client's

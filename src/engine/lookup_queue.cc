@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/beat.h"
+#include "base/memory_ledger.h"
 
 namespace sheaf {
 namespace {
@@ -15,6 +16,7 @@ constexpr int kDeadlinePerWait = 3;
 // The limit on bytes in flight, for each thread, and how a lookup's bytes move it.
 constexpr size_t kLeastThreadBytes = size_t{6} << 20;
 constexpr size_t kMostThreadBytes = size_t{12} << 20;
+constexpr MemoryPart kInFlight{.one_in = 8};  // over all threads
 constexpr size_t kBytesPerShrink = 3;
 constexpr size_t kBytesPerGrowth = 10;
 constexpr size_t kNearlyIdleBytes = size_t{1} << 20;
@@ -22,7 +24,8 @@ constexpr size_t kNearlyIdleBytes = size_t{1} << 20;
 constexpr size_t kBytesPerLookup = size_t{4} << 10;
 constexpr size_t kLeastRowBytes = 48;  // below this, the cost of an ID is not its row
 constexpr size_t kMostLookupBytes = size_t{5} << 20;
-constexpr size_t kMostWaitingBytes = size_t{1} << 30;  // of answers; what waits is only the IDs
+// Of answers. What waits is only the IDs.
+constexpr MemoryPart kWaiting{.most_bytes = size_t{1} << 30, .one_in = 4};
 // Each pass sorts the whole queue, and the longer that lookups wait, the longer it is.
 constexpr Duration kLeastShedInterval = 500us;
 constexpr int kWaitPerShedInterval = 64;
@@ -65,7 +68,7 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
   while (!waiting_.empty()) {
     const std::optional<size_t> thread = ChooseThread(own_thread);
     if (!thread) {
-      if (now >= shed_at_ || waiting_bytes_ > kMostWaitingBytes) Shed(now, decisions.refused);
+      if (now >= shed_at_ || waiting_bytes_ > kWaiting.bytes()) Shed(now, decisions.refused);
       decisions.decide_again_at = shed_at_;
       decisions.is_blocked = !waiting_.empty();
       break;
@@ -94,7 +97,7 @@ Time LookupQueue::EndOfCycle() const {
 std::optional<size_t> LookupQueue::ChooseThread(std::optional<size_t> own_thread) const {
   if (own_thread && thread_bytes_[*own_thread] < kNearlyIdleBytes) return own_thread;
   const auto least = std::ranges::min_element(thread_bytes_);
-  if (*least >= limit_ / thread_bytes_.size()) return std::nullopt;
+  if (*least >= std::min(limit_, kInFlight.bytes()) / thread_bytes_.size()) return std::nullopt;
   return least - thread_bytes_.begin();
 }
 
@@ -120,7 +123,8 @@ LookupQueue::Dispatch LookupQueue::TakeBatch(size_t thread) {
 void LookupQueue::Shed(Time now, std::vector<PendingLookup>& refused) {
   std::vector<Waiting> all = std::exchange(waiting_, {});
   std::ranges::sort(all, {}, &Waiting::turn);  // which is also a heap
-  const size_t room = waiting_bytes_ > kMostWaitingBytes ? kMostWaitingBytes / 2 : kMostWaitingBytes;
+  const size_t most = kWaiting.bytes();
+  const size_t room = waiting_bytes_ > most ? most / 2 : most;
   waiting_bytes_ = 0;
   shed_at_ = kNever;
   last_turns_.clear();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/test_memory_limit.h"
+
 namespace sheaf {
 namespace {
 
@@ -83,6 +85,16 @@ TEST_F(LookupQueueTest, AQuietCallerPassesOneThatFloods) {
   Finish(running.back());
   const std::vector<PendingLookup> next = queue_.Decide(now_).dispatches.at(0).lookups;
   EXPECT_EQ(std::ranges::count(next, 2, &PendingLookup::caller), 1);
+}
+
+TEST_F(LookupQueueTest, WhatRunsAndWhatWaitsFollowTheMemoryLimit) {
+  const TestMemoryLimit limit(64);
+  size_t running = 0;
+  for (int i = 0; i < 1000; ++i) {
+    for (const LookupQueue::Dispatch& dispatch : Offer(1s).dispatches) running += BytesOf(dispatch);
+  }
+  EXPECT_LE(running, 16U << 20);
+  EXPECT_LE(BytesOf({.lookups = queue_.TakeAll()}), 16U << 20);
 }
 
 TEST_F(LookupQueueTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/memory_ledger.h"
 #include "model/refusals.h"
 
 namespace sheaf {
@@ -9,7 +10,7 @@ namespace {
 
 constexpr Duration kAskForViewInterval = 20ms;
 constexpr Duration kLongestWaitForVersion = 1s;
-constexpr size_t kMaxParkedIds = size_t{8} << 20;
+constexpr MemoryPart kParkedIds{.most_bytes = size_t{64} << 20, .one_in = 32};
 constexpr size_t kParkedOverheadIds = 100;
 
 // A server has vouched for the version of a lookup that was superseded.
@@ -51,7 +52,7 @@ void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now,
   const bool hopeless =
       (newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number()) ||
       (lookup.exact.number != 0 && lookup.exact.number <= routes.released);
-  if (hopeless || parked_ids_ > kMaxParkedIds) {
+  if (hopeless || parked_ids_ * sizeof(uint64_t) > kParkedIds.bytes()) {
     AnswerPtr answer =
         FailedAnswer(hopeless ? NoSuchVersion(routes, lookup)
                               : Status(Code::kOverloaded, "too many lookups wait for a version"));

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/test_memory_limit.h"
 #include "router/fake_cluster.h"
 
 namespace sheaf {
@@ -64,6 +65,22 @@ TEST_F(HotListServiceTest, AClientCachesWhatOnlyOthersHaveAskedForAsFarAsItsCach
   }));
   EXPECT_TRUE(Eventually([&] { return hot.CachedIn(*quiet) == 40; }));
   EXPECT_EQ(busy->counters().cache_fetched_bytes, 0);
+}
+
+TEST_F(HotListServiceTest, ARoutersCacheFollowsItsMemory) {
+  cluster_.SetCacheBytes(uint64_t{1} << 40);
+  Router& router = cluster_.AddRouter();
+  router.Announce({.name = "router"}, {});
+  Ids hot(0);
+  ASSERT_TRUE(Eventually([&] { return hot.CachedIn(router) == 100; }));
+  {
+    const Gauge& memory = GetGauge("sheaf_cache_memory_bytes", "");
+    const auto full = memory.value();
+    const TestMemoryLimit limit(1);
+    NoteServerLimits({.memory_bytes = 4 << 10});
+    EXPECT_TRUE(Eventually([&] { return memory.value() < full / 2; }));
+  }
+  EXPECT_TRUE(Eventually([&] { return hot.CachedIn(router) == 100; }));
 }
 
 TEST_F(HotListServiceTest, ThePlannerSeesClientsThatMakeOneDirectLookup) {

@@ -113,7 +113,20 @@ RouterState ServedModels::Follow() {
   return state;
 }
 
+void ServedModels::ShareCacheMemory() {
+  const uint64_t all = CacheUpkeep::kMemory.bytes();
+  std::vector<uint64_t> wanted;
+  ForEach([&](ServedModel& model) { wanted.push_back(model.engine.cache_upkeep().wanted_memory()); });
+  // The small ones get what they want, and the others equal parts of the rest.
+  std::ranges::sort(wanted, std::greater());
+  uint64_t left = all;
+  for (; !wanted.empty() && wanted.back() <= left / wanted.size(); wanted.pop_back()) left -= wanted.back();
+  const uint64_t most = wanted.empty() ? all : left / wanted.size();
+  ForEach([&](ServedModel& model) { model.engine.cache_upkeep().SetMemory(most); });
+}
+
 void ServedModels::ShareCache() {
+  ShareCacheMemory();
   double total = 0;
   ForEach([&](ServedModel& model) {
     const uint64_t ids = model.asked_ids.value();

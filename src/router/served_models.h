@@ -73,7 +73,8 @@ class ServedModels {
   //
   // Starts and ends engines as models come and go, and brings the news up to date. Call it often.
   RouterState Follow();
-  // Divides a configured `cache_bytes` among the models by their traffic. Call it every second.
+  // Divides a configured `cache_bytes` among the models by their traffic, and keeps their caches within the
+  // memory limit. Call it every second.
   void ShareCache();
   // Gives each model that has had no traffic yet the hot lists of its predecessor. Likewise.
   void PassOnHotLists();
@@ -90,6 +91,7 @@ class ServedModels {
     if (found != named_.end()) use(**found);
     return found != named_.end();
   }
+  void ShareCacheMemory();
   // Whether each model in the view has its engine.
   bool Match(const View& view);
 

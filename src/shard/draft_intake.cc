@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/memory_ledger.h"
 #include "shard/store_values.h"
 
 namespace sheaf {
 namespace {
 
 // Rows waiting for the disk, from all writers together.
-constexpr size_t kMaxQueuedBytes = size_t{64} << 20;
+constexpr MemoryPart kQueue{.most_bytes = size_t{64} << 20, .one_in = 32};
 
 // Hashing deals a table's rows out unevenly. Room for this many standard deviations more than the even share
 // is too little for one table in 700.
@@ -152,7 +153,7 @@ void DraftIntake::Write(WriteRows message, ReplyTask reply) {
   if (!open.ok()) return reply(open.status());
   size_t bytes = 0;
   for (const RecordBatch& batch : message.batches) bytes += SizeOf(batch);
-  if (queued_bytes_ > 0 && queued_bytes_ + bytes > kMaxQueuedBytes) {
+  if (queued_bytes_ > 0 && queued_bytes_ + bytes > kQueue.bytes()) {
     return reply(
         Error(Code::kOverloaded, context_.name(), " has ", queued_bytes_, " bytes waiting for its disk"));
   }

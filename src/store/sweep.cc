@@ -4,6 +4,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/memory_ledger.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -16,7 +17,7 @@ constexpr uint64_t kLeastDeadBytes = uint64_t{64} << 10;
 constexpr size_t kMostLayers = 32;
 constexpr size_t kLeastMergedLayers = 8;
 
-constexpr uint64_t kMostCachedBytes = uint64_t{32} << 20;
+constexpr MemoryPart kMostCached{.most_bytes = size_t{32} << 20, .one_in = 64};
 constexpr size_t kSurveyBytesPerId = 32;  // As a step's work is counted.
 constexpr size_t kLeastBytesPerChunk = 4096;
 constexpr size_t kBytesPerIndexByte = 16;
@@ -160,7 +161,7 @@ Status Sweep::NoteRead(Status outcome) {
 
 Result<const SegmentPart*> Sweep::Open(const Layer& layer) {
   const SegmentRef& segment = layer.segment;
-  if (cached_bytes_ > kMostCachedBytes) {
+  if (cached_bytes_ > kMostCached.bytes()) {
     for (auto& [other, reader] : readers_) reader.file().DropCache();
     cached_bytes_ = 0;
   }

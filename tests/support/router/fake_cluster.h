@@ -193,6 +193,9 @@ class FakeCluster {
     Announce();
   }
 
+  // Of later routers.
+  void SetCacheBytes(uint64_t bytes) { config_.cache_bytes = bytes; }
+
   Router& AddRouter(const std::string& name = "unlisted", bool cache = true) {
     EngineOptions options{.cluster = config_, .router_name = name, .threads = 2};
     if (!cache) options.cluster.cache_bytes = 0;
