@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "base/status.h"
+#include "cluster/ports.h"
 #include "config/cluster_config.h"
 
 namespace sheaf {
@@ -27,7 +28,8 @@ Status CheckAllJoined(const LocalCluster& cluster, const std::vector<std::string
   for (const std::string& name : names) {
     SHEAF_ASSIGN(const LocalProcess process, cluster.Find(name));
     const bool joins = process.role == ProcessRole::kShard || process.role == ProcessRole::kRouter;
-    if (joins && !up.contains(process.name)) {
+    // The leader may still speak of the process before. The HTTP port is the last that a new one opens.
+    if (joins && !(up.contains(process.name) && IsListening(process.http_port))) {
       return Error(Code::kUnavailable, process.name, " has not joined: see ", cluster.LogPath(process.name));
     }
   }
