@@ -15,7 +15,6 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 30s;
 constexpr Duration kStallCheckPeriod = 250ms;
 // One for each check, so the first and the last are at least 0.5 s apart.
 constexpr int kPingsThatShowUnread = 3;
@@ -207,24 +206,23 @@ struct GrpcConnection::Callbacks {
   }
 };
 
-Result<std::weak_ptr<GrpcConnection>> GrpcConnection::Accept(const std::shared_ptr<EventLoop>& loop,
-                                                             Fd socket, const GrpcSetting& setting,
-                                                             HandshakePacer& pacer) {
-  SHEAF_ASSIGN(GrpcPipe pipe, GrpcPipe::Accept(std::move(socket), setting.security));
-  const std::shared_ptr<GrpcConnection> connection(new GrpcConnection(loop, std::move(pipe), setting, pacer));
-  connection->timer_ = loop->After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
-    if (const auto late = weak.lock()) late->Close();
-  });
+Result<std::weak_ptr<GrpcConnection>> GrpcConnection::Start(const std::shared_ptr<EventLoop>& loop,
+                                                            GrpcPipe pipe, std::string_view first_bytes,
+                                                            const GrpcSetting& setting) {
+  const std::shared_ptr<GrpcConnection> connection(new GrpcConnection(loop, std::move(pipe), setting));
   SHEAF_TRY(loop->Watch(connection->pipe_.socket().get(), connection->events_, connection));
+  connection->OnReceived(UnlessOutOfMemory([&] {
+    SHEAF_TRY(connection->StartSession());
+    return connection->Take(first_bytes);
+  }));
   return std::weak_ptr(connection);
 }
 
 GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe,
-                               const GrpcSetting& setting, HandshakePacer& pacer)
+                               const GrpcSetting& setting)
     : loop_(*loop),
       weak_loop_(loop),
       setting_(setting),
-      pacer_(pacer),
       pipe_(std::move(pipe)),
       host_(PeerHost(pipe_.socket())),
       gate_(setting.security),
@@ -234,13 +232,12 @@ GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe 
 GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
 
 void GrpcConnection::GiveNotice() {
-  if (std::exchange(has_given_notice_, true) || session_ == nullptr) return;
+  if (std::exchange(has_given_notice_, true)) return;
   nghttp2_submit_shutdown_notice(session_);
   TransmitSoon();
 }
 
 void GrpcConnection::Drain() {
-  if (session_ == nullptr) return Close();
   GoAwayAfter(nghttp2_session_get_last_proc_stream_id(session_));
   TransmitSoon();
 }
@@ -260,7 +257,7 @@ void GrpcConnection::Close() {
   const std::shared_ptr<GrpcConnection> self = shared_from_this();  // the loop may hold the last reference
   loop_.Cancel(timer_);
   loop_.Cancel(pause_timer_);
-  if (!awaits_pacer_) loop_.Unwatch(pipe_.socket().get());
+  loop_.Unwatch(pipe_.socket().get());
   place_.Release();
   pipe_.Close();
   streams_.clear();
@@ -270,31 +267,18 @@ void GrpcConnection::Close() {
 // The socket
 
 void GrpcConnection::OnEvents(uint32_t events) {
-  if (pipe_.open()) return Serve(events);
-  pacer_.Add([self = shared_from_this(), events] {
-    if (self->closed_) return;
-    if (!self->loop_.Watch(self->pipe_.socket().get(), self->events_, self).ok()) return self->Close();
-    self->awaits_pacer_ = false;
-    self->Serve(events);
-  });
-  awaits_pacer_ = true;
-  loop_.Unwatch(pipe_.socket().get());
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return Transmit();
+  OnReceived(UnlessOutOfMemory([&] { return pipe_.Receive(std::bind_front(&GrpcConnection::Take, this)); }));
 }
 
-void GrpcConnection::Serve(uint32_t events) {
-  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) {
-    const Status received =
-        UnlessOutOfMemory([&] { return pipe_.Receive(std::bind_front(&GrpcConnection::Take, this)); });
-    if (received.code() == Code::kPermissionDenied || received.code() == Code::kOverloaded)
-      LogWarning("dropped a gRPC caller at ", host_, ": ", received);
-    if (!received.ok()) return Close();
-  }
-  Transmit();
+void GrpcConnection::OnReceived(const Status& received) {
+  if (received.code() == Code::kPermissionDenied || received.code() == Code::kOverloaded)
+    LogWarning("dropped a gRPC caller at ", host_, ": ", received);
+  received.ok() ? Transmit() : Close();
 }
 
 Status GrpcConnection::Take(std::string_view bytes) {
   if (lingering_) return {};
-  if (session_ == nullptr) SHEAF_TRY(StartSession());
   // Refusals of calls beyond the limit are charged to nobody.
   if (nghttp2_session_get_outbound_queue_size(session_) > kMaxQueuedFrames)
     return Error(Code::kOverloaded, "the caller reads nothing");
@@ -303,13 +287,11 @@ Status GrpcConnection::Take(std::string_view bytes) {
 }
 
 Status GrpcConnection::StartSession() {
-  loop_.Cancel(timer_);
   const std::optional<Grant> peer = pipe_.peer();
   SHEAF_TRY(ConnectionQuota::OfProcess().Admit(place_, pipe_.socket(), peer ? peer->holder : "", host_));
   gate_.SetCertificate(pipe_.PeerCertificate(), peer);
   SHEAF_TRY(Callbacks::NewSession(*this));
   SHEAF_TRY(SendSettings(/*allows_calls=*/true));
-  if (std::exchange(has_given_notice_, false)) GiveNotice();
   return Checked(
       nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kConnectionWindowBytes));
 }
@@ -327,9 +309,8 @@ Status GrpcConnection::SendSettings(bool allows_calls) {
 void GrpcConnection::Transmit() {
   if (closed_ || lingering_) return;
   if (!UnlessOutOfMemory([&] { return WriteSome(); }).ok()) return Close();
-  const bool has_more =
-      pipe_.has_unsent() || (session_ != nullptr && nghttp2_session_want_write(session_) != 0);
-  if (!has_more && session_ != nullptr && nghttp2_session_want_read(session_) == 0) Linger();
+  const bool has_more = pipe_.has_unsent() || nghttp2_session_want_write(session_) != 0;
+  if (!has_more && nghttp2_session_want_read(session_) == 0) Linger();
   const uint32_t wanted = has_more ? EPOLLIN | EPOLLOUT : EPOLLIN;
   if (std::exchange(events_, wanted) != wanted) loop_.ChangeEvents(pipe_.socket().get(), wanted, *this);
 }
@@ -356,7 +337,6 @@ void GrpcConnection::TransmitSoon() {
 // A bounded amount for each turn of the loop, so that no caller can keep it from the others.
 Status GrpcConnection::WriteSome() {
   SHEAF_TRY(pipe_.Flush());
-  if (session_ == nullptr) return {};
   ResetUnreadHoldUps();
   std::string output;
   while (!pipe_.has_unsent() && output.size() < kBytesPerWrite) {
@@ -477,7 +457,6 @@ void GrpcConnection::OnNewStream(int32_t id) {
 
 void GrpcConnection::OnHeaders(Stream& stream) {
   if (stream.call.id() > last_call_) return;  // The caller is about to hear that it was not taken.
-  pacer_.NoteWork(loop_.turn_began());
   if (const std::optional<GrpcRefusal> refusal = stream.headers.Judge()) return Refuse(stream, *refusal);
   if (const std::optional<Duration> timeout = stream.headers.timeout())
     stream.call.deadline_ = Now() + *timeout;

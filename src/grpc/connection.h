@@ -15,7 +15,6 @@
 #include "grpc/pipe.h"
 #include "grpc/request_headers.h"
 #include "net/connection_quota.h"
-#include "net/handshake_pacer.h"
 
 struct nghttp2_session;
 
@@ -51,9 +50,10 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   static constexpr Duration kLongestStall = 10s;
   static constexpr Duration kLongestStallInShortage = 1s;  // while the budget is used up
 
-  // `setting` must outlive the connection, and `pacer` its being open.
-  static Result<std::weak_ptr<GrpcConnection>> Accept(const std::shared_ptr<EventLoop>& loop, Fd socket,
-                                                      const GrpcSetting& setting, HandshakePacer& pacer);
+  // `setting` must outlive the connection.
+  static Result<std::weak_ptr<GrpcConnection>> Start(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe,
+                                                     std::string_view first_bytes,
+                                                     const GrpcSetting& setting);
   ~GrpcConnection() override;
 
   // Asks the caller to begin no more calls. Those that it began before it heard are served, and the
@@ -64,8 +64,6 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   // Whether a call is in progress, or its last bytes may be on their way.
   bool is_busy() const;
   void Close();
-  // Whether the handshake is done.
-  bool open() const { return session_ != nullptr; }
 
  private:
   friend class GrpcCall;
@@ -93,11 +91,10 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
     std::string error;
   };
 
-  GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe, const GrpcSetting& setting,
-                 HandshakePacer& pacer);
+  GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe, const GrpcSetting& setting);
 
   void OnEvents(uint32_t events) override;
-  void Serve(uint32_t events);
+  void OnReceived(const Status& received);
   Status Take(std::string_view bytes);
   Status StartSession();
   Status SendSettings(bool allows_calls);
@@ -131,20 +128,18 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   EventLoop& loop_;
   const std::weak_ptr<EventLoop> weak_loop_;
   const GrpcSetting& setting_;
-  HandshakePacer& pacer_;
   GrpcPipe pipe_;
   ConnectionQuota::Place place_;  // ends before the socket does
   const std::string host_;
   GrpcGate gate_;
   const std::shared_ptr<Holdings> holdings_;
   Holdings::Charge unsent_{holdings_};  // in the pipe
-  nghttp2_session* session_ = nullptr;  // once the handshake is done
+  nghttp2_session* session_ = nullptr;
   std::map<int32_t, Stream> streams_;
   ReplyOrder order_;
 
   uint32_t events_ = EPOLLIN;
-  EventLoop::Timer timer_;     // for the handshake, and then for stalls
-  bool awaits_pacer_ = false;  // and so is not watched
+  EventLoop::Timer timer_;  // for stalls
   bool awaits_pong_ = false;
   bool watches_for_stall_ = false;
   Time last_progress_;

@@ -48,6 +48,10 @@ GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& secur
   return methods;
 }
 
+void WaitWhile(Duration patience, const std::function<bool()>& holds) {
+  for (const Time give_up = Now() + patience; Now() < give_up && holds();) std::this_thread::sleep_for(10ms);
+}
+
 }  // namespace
 
 GrpcService::GrpcService(const Security& security, const Backend& backend, const GrpcLimits& limits)
@@ -65,12 +69,11 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
   std::unique_ptr<GrpcService> service(new GrpcService(security, backend, limits));
   while (std::ssize(service->workers_) < threads) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("grpc"));
-    auto pacer = std::make_unique<HandshakePacer>(*loop);
-    service->workers_.push_back(
-        {.loop = std::move(loop), .lobby = Lobby<GrpcConnection>(threads), .pacer = std::move(pacer)});
+    service->workers_.push_back({.loop = std::move(loop)});
   }
-  auto listener = Listener::Open(*service->workers_.front().loop, address,
-                                 std::bind_front(&GrpcService::OnAccept, service.get()));
+  SHEAF_ASSIGN(service->handshakes_, EventLoop::Start("grpc-handshakes"));
+  auto listener =
+      Listener::Open(*service->handshakes_, address, std::bind_front(&GrpcService::OnAccept, service.get()));
   if (!listener.ok()) return listener.status().Within("grpc_listen");
   service->listener_ = *std::move(listener);
   return service;
@@ -78,32 +81,48 @@ Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& addre
 
 GrpcService::~GrpcService() {
   listener_.reset();
+  if (handshakes_) FinishHandshakes();
   stopping_ = true;
   ForEachConnection(&GrpcConnection::GiveNotice);
   WaitWhileAny(limits_.notice, [](const GrpcConnection&) { return true; });
   ForEachConnection(&GrpcConnection::Drain);
   WaitWhileAny(limits_.last_calls, &GrpcConnection::is_busy);
   ForEachConnection(&GrpcConnection::Close);
-  for (Worker& worker : workers_) {
-    worker.loop->Call([&] { worker.pacer.reset(); });
-    worker.loop->Stop();
-  }
+  for (Worker& worker : workers_) worker.loop->Stop();
 }
 
 void GrpcService::OnAccept(Fd socket) {
-  Worker& worker = workers_[accepted_++ % workers_.size()];
-  worker.loop->Post([this, &worker, socket = std::make_shared<Fd>(std::move(socket))] {
+  const auto arrival = UnlessOutOfMemory([&] {
+    return GrpcArrival::Accept(*handshakes_, std::move(socket), setting_.security,
+                               std::bind_front(&GrpcService::OnOpen, this));
+  });
+  arrival.ok() ? lobby_.Add(*arrival) : LogWarning("cannot accept a gRPC caller: ", arrival.status());
+}
+
+void GrpcService::OnOpen(GrpcPipe pipe, std::string first_bytes) {
+  Worker& worker = workers_[opened_++ % workers_.size()];
+  worker.loop->Post([this, &worker, pipe = std::make_shared<GrpcPipe>(std::move(pipe)),
+                     first_bytes = std::move(first_bytes)] {
     const Status accepted = UnlessOutOfMemory([&]() -> Status {
       auto& connections = worker.connections;
       if (connections.size() == connections.capacity())
         std::erase_if(connections, [](const auto& weak) { return weak.expired(); });
       SHEAF_ASSIGN(connections.emplace_back(),
-                   GrpcConnection::Accept(worker.loop, std::move(*socket), setting_, *worker.pacer));
-      worker.lobby.Add(connections.back());
+                   GrpcConnection::Start(worker.loop, std::move(*pipe), first_bytes, setting_));
       return {};
     });
     if (!accepted.ok()) LogWarning("cannot accept a gRPC caller: ", accepted);
   });
+}
+
+// A caller may already have sent calls behind its last part of the handshake.
+void GrpcService::FinishHandshakes() {
+  WaitWhile(limits_.notice, [this] {
+    bool any = false;
+    handshakes_->Call([&] { any = lobby_.has_any(); });
+    return any;
+  });
+  handshakes_.reset();
 }
 
 void GrpcService::ForEachConnection(const std::function<void(GrpcConnection&)>& action) {
@@ -117,11 +136,11 @@ void GrpcService::ForEachConnection(const std::function<void(GrpcConnection&)>& 
 }
 
 void GrpcService::WaitWhileAny(Duration patience, const std::function<bool(const GrpcConnection&)>& holds) {
-  for (const Time give_up = Now() + patience; Now() < give_up; std::this_thread::sleep_for(10ms)) {
+  WaitWhile(patience, [&] {
     bool any = false;
     ForEachConnection([&](const GrpcConnection& connection) { any = any || holds(connection); });
-    if (!any) return;
-  }
+    return any;
+  });
 }
 
 }  // namespace sheaf

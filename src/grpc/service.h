@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "grpc/arrival.h"
 #include "grpc/connection.h"
 #include "grpc/lookup_method.h"
 #include "model/view.h"
@@ -52,13 +53,13 @@ class GrpcService {
   struct Worker {
     std::shared_ptr<EventLoop> loop;
     std::vector<std::weak_ptr<GrpcConnection>> connections;  // for the loop's thread only
-    Lobby<GrpcConnection> lobby;                             // likewise
-    std::unique_ptr<HandshakePacer> pacer;                   // likewise
   };
 
   GrpcService(const Security& security, const Backend& backend, const GrpcLimits& limits);
 
   void OnAccept(Fd socket);
+  void OnOpen(GrpcPipe pipe, std::string first_bytes);
+  void FinishHandshakes();
   void ForEachConnection(const std::function<void(GrpcConnection&)>& action);
   void WaitWhileAny(Duration patience, const std::function<bool(const GrpcConnection&)>& holds);
 
@@ -66,7 +67,9 @@ class GrpcService {
   std::atomic<bool> stopping_ = false;
   const GrpcSetting setting_;
   std::vector<Worker> workers_;
-  size_t accepted_ = 0;  // for the first worker's thread only
+  Lobby<GrpcArrival> lobby_;  // for the handshakes' thread only
+  size_t opened_ = 0;         // likewise
+  std::unique_ptr<EventLoop> handshakes_;
   std::unique_ptr<Listener> listener_;
 };
 

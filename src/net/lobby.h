@@ -14,11 +14,10 @@ namespace sheaf {
 template <class AnyConnection>
 class Lobby {
  public:
-  // `lobbies` is how many share the quarter.
-  explicit Lobby(size_t lobbies = 1) : lobbies_(lobbies) {}
+  explicit Lobby(size_t files_per_place = 4) : files_per_place_(files_per_place) {}
 
   void Add(std::weak_ptr<AnyConnection> connection) {
-    const size_t most = std::max<size_t>(OpenFileLimit() / 4 / lobbies_, 1);
+    const size_t most = std::max<size_t>(OpenFileLimit() / files_per_place_, 1);
     for (; !waiting_.empty(); waiting_.pop_front()) {
       const std::shared_ptr<AnyConnection> oldest = waiting_.front().lock();
       if (oldest == nullptr || oldest->open()) continue;
@@ -27,9 +26,12 @@ class Lobby {
     }
     waiting_.push_back(std::move(connection));
   }
+  bool has_any() const {
+    return !std::ranges::all_of(waiting_, [](const auto& weak) { return weak.expired(); });
+  }
 
  private:
-  size_t lobbies_;
+  size_t files_per_place_;
   std::deque<std::weak_ptr<AnyConnection>> waiting_;  // oldest first; some have opened or closed since
 };
 

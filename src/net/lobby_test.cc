@@ -21,7 +21,7 @@ struct FakeConnection {
 
 TEST(Lobby, ClosesTheOldestThatHaveNotOpenedAndNoOthers) {
   constexpr size_t kRoom = 10;
-  Lobby<FakeConnection> lobby(OpenFileLimit() / 4 / kRoom);
+  Lobby<FakeConnection> lobby(OpenFileLimit() / kRoom);
   std::vector<std::shared_ptr<FakeConnection>> connections;
   for (size_t i = 0; i < 3 * kRoom; ++i) {
     lobby.Add(connections.emplace_back(std::make_shared<FakeConnection>()));

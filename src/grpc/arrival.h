@@ -1,0 +1,42 @@
+// A gRPC caller from its socket's acceptance until its first plain bytes, and so through its TLS handshake.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "grpc/pipe.h"
+#include "net/event_loop.h"
+#include "net/socket.h"
+
+namespace sheaf {
+
+// Used on its loop only, which keeps it alive until it opens or closes. That loop serves no calls, so a herd
+// of handshakes delays none.
+class GrpcArrival final : public EventLoop::Watcher, public std::enable_shared_from_this<GrpcArrival> {
+ public:
+  using OnOpen = std::function<void(GrpcPipe pipe, std::string first_bytes)>;
+
+  static Result<std::weak_ptr<GrpcArrival>> Accept(EventLoop& loop, Fd socket, const Security& security,
+                                                   OnOpen on_open);
+
+  bool open() const { return !first_bytes_.empty(); }
+  void Close();
+
+ private:
+  GrpcArrival(EventLoop& loop, GrpcPipe pipe, OnOpen on_open)
+      : loop_(loop), pipe_(std::move(pipe)), on_open_(std::move(on_open)) {}
+
+  void OnEvents(uint32_t events) override;
+  Status Advance();
+  GrpcPipe Leave();
+
+  EventLoop& loop_;
+  GrpcPipe pipe_;
+  const std::string host_ = PeerHost(pipe_.socket());
+  const OnOpen on_open_;
+  std::string first_bytes_;
+  EventLoop::Timer timer_;
+};
+
+}  // namespace sheaf
