@@ -80,6 +80,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [kubernetes](kubernetes.md) | 2027-01-09 | Jobs of plain commands found a cluster once, and roll it a reserved zone at a time. | `deploy/helm/sheaf`, `src/control/reservations.h` | Stands |
 | [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/shard/model_room.h` | Stands |
 | [ready-for-the-next](ready-for-the-next.md) | 2027-01-08 | A process is ready once its peers reach it, and it has all that they can give it. | `src/shard/catch_up.h`, `src/protocol/reachability.h` | Stands |
+| [one-name-many-servers](one-name-many-servers.md) | 2027-01-09 | A configured name with several addresses is several servers. | `src/net/resolver.h` | Stands |
 | [checking-memory](checking-memory.md) | 2027-01-07 | Parity guards a node's rows and index, and a checksum each cached row. | `src/store` | Stands for the index |
 | [a-crc-for-each-row](a-crc-for-each-row.md) | 2027-01-08 | A row in memory has a CRC, in place of its parity bit. | `src/store/slot.h` | Stands |
 | [paged-layout](paged-layout.md) | 2027-01-07 | Versions share rows and index pages. | `src/store` | Stands, with [a smaller index](a-small-index.md) |

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "cluster/readiness.h"
+#include "config/config_file.h"
 #include "shard/folder_mark.h"
 #include "store/segment.h"
 
@@ -25,6 +26,15 @@ bool HasFile(const fs::path& folder, bool (*matches)(std::string_view)) {
   });
 }
 
+// Its configuration may have been edited.
+bool UsesAnotherEtcd(const LocalCluster& cluster, const LocalProcess& controller) {
+  const Result<ConfigFile> file = ConfigFile::Load(cluster.ConfigPath(controller.name));
+  return file.ok() &&
+         std::ranges::none_of(cluster.WithRole(ProcessRole::kEtcd), [&](const LocalProcess& member) {
+           return Lists(file->Strings("etcd"), member.address());
+         });
+}
+
 }  // namespace
 
 Status MarkAsNew(const LocalCluster& cluster) { return WriteFile(cluster.dir() / kNewFile, ""); }
@@ -42,9 +52,12 @@ bool IsDueForInit(const LocalCluster& cluster) {
     return !HasFile(folder, IsSegment) && (runs(node) || (!node.shard && !HasFile(folder, IsMark)));
   };
   const std::vector<LocalProcess> etcd = cluster.WithRole(ProcessRole::kEtcd);
+  const bool has_quorum = 2 * std::ranges::count_if(etcd, runs) > std::ssize(etcd);
+  const auto may_lead = [&](const LocalProcess& controller) {
+    return runs(controller) && (has_quorum || UsesAnotherEtcd(cluster, controller));
+  };
   return std::ranges::all_of(cluster.WithRole(ProcessRole::kShard), is_ready) &&
-         std::ranges::any_of(cluster.WithRole(ProcessRole::kController), runs) &&
-         2 * std::ranges::count_if(etcd, runs) > std::ssize(etcd);
+         std::ranges::any_of(cluster.WithRole(ProcessRole::kController), may_lead);
 }
 
 Status InitIfUnused(const LocalCluster& cluster, const std::vector<std::string>& empty_nodes) {

@@ -7,13 +7,16 @@
 
 namespace sheaf {
 
-void FirstViews::Add(const std::string& address, Source source, View view) {
-  offers_.insert_or_assign(address, Offer{source, std::move(view)});
+void FirstViews::Add(const std::string& address, Source source, View view, const std::string& name) {
+  offers_.insert_or_assign(address, Offer{source, std::move(view), name.empty() ? address : name});
 }
 
 bool FirstViews::RestsOnOneNode() const {
-  return std::ranges::count_if(offers_,
-                               [](const auto& offer) { return offer.second.source != Source::kRouter; }) == 1;
+  std::set<std::string> servers;
+  for (const auto& [address, offer] : offers_) {
+    if (offer.source != Source::kRouter) servers.insert(offer.server);
+  }
+  return servers.size() == 1;
 }
 
 Result<View> FirstViews::Decide() {

@@ -10,13 +10,14 @@
 
 namespace sheaf {
 
-// What kind of server an address was given as.
+// What kind of server gave an answer.
 enum class Source : uint8_t { kNode, kRouter, kController };
 
 // Gathers the first views of a reader that is not yet bound to a cluster.
 class FirstViews {
  public:
-  void Add(const std::string& address, Source source, View view);
+  // With its `name`, a server that answers at several addresses counts once.
+  void Add(const std::string& address, Source source, View view, const std::string& name = "");
   bool empty() const { return offers_.empty(); }
   // One shard node alone may have another cluster's disk.
   bool RestsOnOneNode() const;
@@ -29,6 +30,7 @@ class FirstViews {
   struct Offer {
     Source source;
     View view;
+    std::string server;
   };
 
   std::map<std::string, Offer> offers_;

@@ -117,5 +117,14 @@ TEST(RollCall, ARouterReturnsToAnAncestorOnlyOnAControllersWord) {
   EXPECT_EQ(roll_call.Successor(kChild, /*has_controllers=*/true), kOriginal);
 }
 
+TEST(FirstViews, OneNodeAtTwoAddressesIsNoSecondOpinion) {
+  FirstViews views;
+  views.Add("seeds:1", Source::kNode, ViewOf(kOld, 1), "a");
+  views.Add("127.0.0.1:1", Source::kNode, ViewOf(kOld, 1), "a");
+  EXPECT_TRUE(views.RestsOnOneNode());
+  views.Add("127.0.0.2:1", Source::kNode, ViewOf(kOld, 1), "b");
+  EXPECT_FALSE(views.RestsOnOneNode());
+}
+
 }  // namespace
 }  // namespace sheaf

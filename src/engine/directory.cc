@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "net/resolver.h"
 
 namespace sheaf {
 namespace {
@@ -31,8 +32,9 @@ constexpr int kPollsPerFavourite = 8;  // one that is cut off from the rest woul
 constexpr size_t kSeeksBeforeSweeping = 5;
 constexpr size_t kSeeksPerSweep = 40;  // in a large cluster
 
-bool Has(const std::vector<std::string>& addresses, const std::string& address) {
-  return std::ranges::find(addresses, address) != addresses.end();
+Source SourceOf(const Hello& server) {
+  if (server.role == Role::kController) return Source::kController;
+  return server.role == Role::kRouter ? Source::kRouter : Source::kNode;
 }
 
 }  // namespace
@@ -51,8 +53,7 @@ Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, Cluste
            {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
             .idle_timeout = 2 * kClientPollInterval,
             .on_refusal = std::bind_front(&Directory::OnRefusal, this),
-            .on_hello = [this](const std::string& address,
-                               const Hello& hello) { moved_seeds_.OnHello(address, hello.name); },
+            .on_hello = std::bind_front(&Directory::OnHello, this),
             .on_health = [this](const std::string&, Health health) { last_health_ = health; }}) {
   security_.identity().BindToFirstAnswer(false);
 }
@@ -133,12 +134,13 @@ Status Directory::SeekSecondOpinion(Time moment, Time deadline, const std::funct
 
 bool Directory::AllHaveRefused() const {
   const auto refused = [&](const std::string& address) { return refusals_.contains(address); };
-  return std::ranges::all_of(config_.seeds, refused) && std::ranges::all_of(config_.routers, refused);
+  return std::ranges::all_of(servers_.seeds, refused) && std::ranges::all_of(servers_.routers, refused);
 }
 
 void Directory::Refresh() {
   if (refresh_wanted_.exchange(true)) return;
   loop_->Post([this] {
+    FindServers();
     AskSeveral();
     loop_->After(in_router_ ? kRefreshInterval : kClientRefreshInterval, [this] { refresh_wanted_ = false; });
   });
@@ -183,7 +185,7 @@ void Directory::SeekNow() {
 void Directory::FindNodes() {
   if (find_wanted_.exchange(true)) return;
   loop_->Post([this] {
-    for (const std::string& seed : config_.seeds) Ask(seed);
+    AskSeeds();
     const auto ask_doubted = [this] {
       for (const std::string& address : moved_seeds_.Doubted(view_ ? *view_ : View())) Ask(address);
     };
@@ -195,10 +197,33 @@ void Directory::FindNodes() {
 
 // Asking
 
-Source Directory::SourceAt(const std::string& address) const {
-  if (Has(config_.controllers, address)) return Source::kController;
-  const bool listed = view_ && std::ranges::count(view_->routers, address, &NodeInfo::address) > 0;
-  return listed || Has(config_.routers, address) ? Source::kRouter : Source::kNode;
+bool Directory::FindServers() {
+  Resolver& resolver = *security_.resolver();
+  Servers found{resolver.FindServers(config_.seeds), resolver.FindServers(config_.routers),
+                resolver.FindServers(config_.controllers)};
+  if (found == servers_) return false;
+  moved_seeds_.SetSeeds(found.seeds);
+  {
+    const std::lock_guard lock(mutex_);
+    std::swap(servers_, found);
+  }
+  if (view_ && servers_.routers != found.routers) Show(*view_);
+  return true;
+}
+
+void Directory::AskSome(std::vector<std::string> candidates, size_t count) {
+  while (count > 0 && !candidates.empty()) {
+    std::swap(candidates[random_.Below(candidates.size())], candidates.back());
+    count -= asking_.contains(candidates.back()) ? 0 : 1;
+    Ask(candidates.back());
+    candidates.pop_back();
+  }
+}
+
+// All, unless a name stands for many: it may have every node's address.
+void Directory::AskSeeds() {
+  FindServers();
+  AskSome(servers_.seeds, std::max(config_.seeds.size(), kPanelSize));
 }
 
 // Where a view may be had. Only when asking `widely` do sources of other kinds count.
@@ -209,8 +234,8 @@ std::vector<std::string> Directory::Candidates(bool widely) const {
     if (!view_) return;
     for (const NodeInfo& node : (*view_).*listed) addresses.push_back(node.address);
   };
-  if (widely || usual_source_ == Source::kNode) add(config_.seeds, &View::nodes);
-  if (widely || usual_source_ == Source::kRouter) add(config_.routers, &View::routers);
+  if (widely || usual_source_ == Source::kNode) add(servers_.seeds, &View::nodes);
+  if (widely || usual_source_ == Source::kRouter) add(servers_.routers, &View::routers);
   return addresses;
 }
 
@@ -238,31 +263,24 @@ void Directory::Poll() {
 }
 
 void Directory::AskSeveral() {
-  const auto ask_some = [&](std::vector<std::string> candidates, size_t count) {
-    while (count > 0 && !candidates.empty()) {
-      std::swap(candidates[random_.Below(candidates.size())], candidates.back());
-      count -= asking_.contains(candidates.back()) ? 0 : 1;
-      Ask(candidates.back());
-      candidates.pop_back();
-    }
-  };
   // Each further source costs a connection, and thousands of clients meet the same trouble together.
   const Time since = currency_.unanswered_since();
   const bool in_trouble = since != kNever && (asking_.empty() || Now() - since > kWaitForStragglers);
   const bool is_first_round = asking_.empty();
+  const bool has_new_servers = (!is_bound() || in_trouble) && FindServers();
   const size_t size = usual_source_ == Source::kRouter ? kRouterPanelSize : kPanelSize;
   const std::vector<std::string> panel = std::exchange(panel_, {});
   for (const std::string& address : panel) Ask(address);
-  ask_some(Candidates(false), size - std::min(size, asking_.size()));
+  AskSome(Candidates(false), size - std::min(size, asking_.size()));
   // Only shard nodes can be trusted to say which cluster this is.
-  if (!is_bound() && is_first_round && usual_source_ == Source::kRouter)
-    ask_some(config_.seeds, kRouterPanelSize);
+  if (!is_bound() && (is_first_round || has_new_servers) && usual_source_ == Source::kRouter)
+    AskSome(servers_.seeds, kRouterPanelSize);
   if (!in_trouble && !asking_.empty()) return;
   if (is_bound() && !stand_in_.empty() && !asking_.contains(stand_in_)) return Ask(stand_in_);
   const size_t further = TakeFurtherSources(since);
-  ask_some(Candidates(true), further);
+  AskSome(Candidates(true), further);
   if (in_trouble && (in_router_ || !view_ || TakeTurnAtControllers(since, is_first_round)))
-    ask_some(config_.controllers, view_ ? kPanelSize : further);
+    AskSome(servers_.controllers, view_ ? kPanelSize : further);
 }
 
 // Several servers that are only slow are most likely busy with other clients' handshakes. But they may be
@@ -314,6 +332,12 @@ void Directory::Ask(const std::string& address) {
 
 // Answers
 
+void Directory::OnHello(const std::string& address, const Hello& hello) {
+  greeted_[address] = {SourceOf(hello), hello.name};
+  if (!is_bound()) FindServers();  // Dialling a name has looked it up.
+  moved_seeds_.OnHello(address, hello.name);
+}
+
 void Directory::OnReply(const std::string& address, Time asked_at, Result<GetViewReply> reply) {
   Status status = reply.status();
   status.ok() ? moved_seeds_.OnAnswer(address) : moved_seeds_.OnFailure(address);
@@ -340,7 +364,7 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
 }
 
 void Directory::Remember(const std::string& address, Time asked_at, bool answered, bool is_outranked) {
-  const Source source = SourceAt(address);
+  const Source source = greeted_[address].first;  // known if it has answered
   // Another router is no witness: it may have outlived the cluster too, or be this very process.
   if (answered && source != Source::kRouter) {
     if (roll_call_) roll_call_->OnOwn();
@@ -385,7 +409,8 @@ Status Directory::Consider(const std::string& address, View view) {
       Adopt(std::move(view));
   } else if (view.mark() > 0) {
     if (first_views_.empty()) AwaitFirstViews();
-    first_views_.Add(address, SourceAt(address), std::move(view));
+    const auto& [source, name] = greeted_[address];
+    first_views_.Add(address, source, std::move(view), name);
   } else if (!view_ || view != *view_) {
     Adopt(std::move(view));
   }
@@ -402,7 +427,7 @@ void Directory::DecideFirstViews() {
   if (first_views_.RestsOnOneNode() && !security_.identity().founded()) {
     if (second_opinion_by_ == kNever) {
       second_opinion_by_ = Now() + kWaitForSecondOpinion;
-      for (const std::string& seed : config_.seeds) Ask(seed);
+      AskSeeds();
     }
     if (!asking_.empty() && Now() < second_opinion_by_) return AwaitFirstViews();
   }
@@ -444,14 +469,14 @@ void Directory::Show(View view) {
 // Another cluster
 
 void Directory::OnRefusal(const std::string& address, const Refusal& refusal) {
-  if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(address, refusal.peer);
+  if (refusal.kind == Refusal::Kind::kAnotherCluster) OnStranger(refusal.peer);
   if (view_) return;
   const std::lock_guard lock(mutex_);
   refusals_[address] = refusal.why;
   changed_.notify_all();
 }
 
-void Directory::OnStranger(const std::string& address, const Hello& stranger) {
+void Directory::OnStranger(const Hello& stranger) {
   const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
   const bool worried = in_router_ || currency_.unanswered_since() < now - kSilenceBeforeRollCall;
@@ -463,12 +488,12 @@ void Directory::OnStranger(const std::string& address, const Hello& stranger) {
     loop_->Post([this] {
       for (const std::string& known : Candidates(true)) Ask(known);
       if (in_router_) {
-        for (const std::string& controller : config_.controllers) Ask(controller);
+        for (const std::string& controller : servers_.controllers) Ask(controller);
       }
       loop_->After(kRollCallTime, [this] { FinishRollCall(); });
     });
   }
-  if (roll_call_) roll_call_->OnStranger(SourceAt(address), stranger.cluster, stranger.in_doubt);
+  if (roll_call_) roll_call_->OnStranger(SourceOf(stranger), stranger.cluster, stranger.in_doubt);
 }
 
 void Directory::FinishRollCall() {

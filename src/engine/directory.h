@@ -76,6 +76,9 @@ class Directory final : public ViewSource {
   // It has a version's moment before view() shows the version.
   const CutOverPlan& cut_overs() const { return cut_overs_; }
 
+  // Those that the configuration stands for. For the listener, which gets the view again when they change.
+  const std::vector<std::string>& configured_routers() const { return servers_.routers; }
+
   // Null at first.
   std::shared_ptr<const View> view() const;
   // Not ok if the cluster is gone, or its model.
@@ -83,6 +86,19 @@ class Directory final : public ViewSource {
   const EventLoop& loop() const { return *loop_; }
 
  private:
+  // Those that the configuration stands for.
+  struct Servers {
+    std::vector<std::string> seeds;
+    std::vector<std::string> routers;
+    std::vector<std::string> controllers;
+
+    bool operator==(const Servers&) const = default;
+  };
+
+  // Returns whether they have changed.
+  bool FindServers();
+  void AskSome(std::vector<std::string> candidates, size_t count);
+  void AskSeeds();
   void Fetch(const std::string& teller, const std::shared_ptr<const View>& known);
   void SeekNow();
   bool is_bound() const { return view_ && view_->mark() > 0; }
@@ -93,7 +109,6 @@ class Directory final : public ViewSource {
   }
   Status BindToModel(Time deadline, const std::function<bool()>& interrupted);
   bool AllHaveRefused() const;  // needs mutex_
-  Source SourceAt(const std::string& address) const;
   std::vector<std::string> Candidates(bool widely) const;
   void Poll();
   void AskSeveral();
@@ -108,8 +123,9 @@ class Directory final : public ViewSource {
   void DecideFirstViews();
   void Adopt(View view);
   void Show(View view);
+  void OnHello(const std::string& address, const Hello& hello);
   void OnRefusal(const std::string& address, const Refusal& refusal);
-  void OnStranger(const std::string& address, const Hello& stranger);
+  void OnStranger(const Hello& stranger);
   void FinishRollCall();
   void Join(const ClusterId& cluster);
   void SetOutage(const Status& outage);
@@ -147,19 +163,21 @@ class Directory final : public ViewSource {
   FirstViews first_views_;
   std::shared_ptr<const EncodedView> encoded_view_;  // view_, once it is bound
   EventLoop::Timer first_views_timer_;
-  Time second_opinion_by_ = kNever;  // once it has asked every seed
+  Time second_opinion_by_ = kNever;  // once it has asked the seeds
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;
+  std::map<std::string, std::pair<Source, std::string>> greeted_;  // each address's kind of server, and name
   MovedSeeds moved_seeds_;
   MovedSeeds::Moves moves_;  // as the listener knows them
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
   std::shared_ptr<const View> view_;  // guarded by mutex_; written by the loop's thread
-  Status outage_;                     // the same
-  std::set<std::string> asking_;      // the same
-  uint64_t answers_ = 0;              // the same
-  Status last_error_;                 // the same
+  Servers servers_{config_.seeds, config_.routers, config_.controllers};  // the same
+  Status outage_;                                                         // the same
+  std::set<std::string> asking_;                                          // the same
+  uint64_t answers_ = 0;                                                  // the same
+  Status last_error_;                                                     // the same
   // The same. Why each address refused its hello, before the first view.
   std::map<std::string, std::string> refusals_;
 

@@ -159,6 +159,7 @@ ClientMetrics Engine::Metrics() const {
 
 void Engine::OnView(const View& view) {
   const std::lock_guard lock(routes_mutex_);
+  route_maker_.SetRouters(directory_->configured_routers());
   route_maker_.Update(view, routes_);
   upkeep_->SetRoutes(routes_);
   ShareRoutes();

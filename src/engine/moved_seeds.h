@@ -19,6 +19,7 @@ class MovedSeeds {
 
   explicit MovedSeeds(std::vector<std::string> seeds) : seeds_(std::move(seeds)) {}
 
+  void SetSeeds(std::vector<std::string> seeds) { seeds_ = std::move(seeds); }
   void OnHello(const std::string& address, const std::string& name);
   void OnFailure(const std::string& address) { failing_.insert(address); }
   void OnAnswer(const std::string& address) { failing_.erase(address); }
@@ -30,7 +31,7 @@ class MovedSeeds {
   Moves Move(View& view) const;
 
  private:
-  const std::vector<std::string> seeds_;
+  std::vector<std::string> seeds_;
   std::map<std::string, std::string> name_at_;  // by address
   Moves seed_of_;
   std::set<std::string> failing_;

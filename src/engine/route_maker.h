@@ -16,6 +16,8 @@ class RouteMaker {
   RouteMaker(std::string router_name, std::vector<std::string> routers, uint64_t seed)
       : router_name_(std::move(router_name)), configured_routers_(std::move(routers)), seed_(seed) {}
 
+  // For the next Update.
+  void SetRouters(std::vector<std::string> routers) { configured_routers_ = std::move(routers); }
   // Sets all that a view decides. Versions that have not changed keep their objects.
   void Update(const View& view, Routes& routes);
 
@@ -24,7 +26,7 @@ class RouteMaker {
   void NoteIdentities(const View& view, Routes& routes);
 
   const std::string router_name_;
-  const std::vector<std::string> configured_routers_;
+  std::vector<std::string> configured_routers_;
   const uint64_t seed_;
   PeerTable peer_table_;
   Uid origin_;

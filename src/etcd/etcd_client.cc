@@ -69,6 +69,11 @@ class Members {
  public:
   using Call = std::function<grpc::Status(const Channel&, grpc::ClientContext&)>;
 
+  struct Member {
+    std::string endpoint;  // as configured: the name that its certificate must have
+    std::string address;
+  };
+
   static Result<std::unique_ptr<Members>> Create(const EtcdOptions& options) {
     // Debian builds Abseil with deadlock detection on, which slows every lock inside gRPC.
     absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
@@ -82,8 +87,28 @@ class Members {
       }
       SHEAF_ASSIGN(members->proven_, PemTexts::Read(members->files()));
     }
-    for (const std::string& endpoint : options.endpoints) std::ignore = members->AddressesOf(endpoint, 0s);
+    members->Find(0s);
     return members;
+  }
+
+  // `patience` is as for Resolver::FindServers.
+  std::vector<Member> Find(Duration patience) {
+    std::vector<Member> found;
+    for (const std::string& endpoint : options_.endpoints) {
+      for (std::string& address : resolver_->FindServers({endpoint}, patience))
+        found.push_back({endpoint, std::move(address)});
+    }
+    count_ = found.size();
+    return found;
+  }
+
+  // The next call goes to the member at this position among those found.
+  void MoveTo(size_t member) {
+    const UncheckedByTsan in_grpc;
+    const std::lock_guard lock(mutex_);
+    channel_ = nullptr;
+    failed_visits_ = 0;
+    current_ = member;
   }
 
   void DoWithoutLeader() { needs_leader_ = false; }
@@ -102,7 +127,7 @@ class Members {
       const grpc::Status status = Once(call, std::min(timeout, give_up - sent));
       if (status.ok()) NoteAnswer(std::min(Now() - sent, timeout));
       if (status.ok() || IsRejection(status)) return FromGrpc(status);
-      const bool round_over = attempt % options_.endpoints.size() == 0;
+      const bool round_over = attempt % count_ == 0;
       const Duration pause = round_over ? timeout / kTimeoutsPerPause : 0s;
       was_cut_short |= status.error_code() == grpc::DEADLINE_EXCEEDED;
       if (Now() + pause >= give_up) {
@@ -180,7 +205,7 @@ class Members {
     in_use_ = proven_;
     if (Result<PemTexts> read = PemTexts::Read(files()); read.ok() && loads(*read)) {
       in_use_.ca = read->ca;
-      if ((failed_visits_ / options_.endpoints.size()) % 2 == 0) in_use_ = *std::move(read);
+      if ((failed_visits_ / count_) % 2 == 0) in_use_ = *std::move(read);
     }
     return grpc::SslCredentials(
         {.pem_root_certs = in_use_.ca, .pem_private_key = in_use_.key, .pem_cert_chain = in_use_.cert});
@@ -192,12 +217,13 @@ class Members {
     std::unique_lock lock(mutex_);
     if (channel_) return channel_;
     const size_t member = current_;
-    const std::string& endpoint = options_.endpoints[member];
     lock.unlock();
-    const Result<SocketAddresses> addresses = AddressesOf(endpoint, timeout);
+    const std::vector<Member> found = Find(0s);
+    const auto& [endpoint, address] = found[member % found.size()];
+    const Result<SocketAddresses> addresses = AddressesOf(address, timeout);
     lock.lock();
     if (!channel_ && !addresses.ok()) {
-      if (current_ == member) current_ = (member + 1) % options_.endpoints.size();
+      if (current_ == member) ++current_;
       return addresses.status().Within(endpoint);
     }
     if (!channel_) {
@@ -207,7 +233,7 @@ class Members {
       arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
       arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
       arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
-      arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, endpoint);  // The name that its certificate must have.
+      arguments.SetString(GRPC_ARG_DEFAULT_AUTHORITY, endpoint);
       channel_ = grpc::CreateCustomChannel(TargetOf(*addresses), NextCredentials(), arguments);
     }
     return channel_;
@@ -244,19 +270,20 @@ class Members {
     if (channel_ != channel) return;  // Another thread has moved on already.
     channel_ = nullptr;
     ++failed_visits_;
-    current_ = (current_ + 1) % options_.endpoints.size();
+    ++current_;
   }
 
   EtcdOptions options_;
   bool needs_leader_ = true;
   const std::shared_ptr<Resolver> resolver_ = std::make_shared<Resolver>();
+  std::atomic<size_t> count_ = 0;  // of those last found
   std::atomic<bool> needs_whole_time_ = false;
   std::atomic<Duration> slowest_{};  // Of the recent answers; it fades with each quicker one.
   std::mutex mutex_;                 // Guards those below.
   PemTexts proven_;                  // The last pair that worked, or the first, with the latest authorities.
   PemTexts in_use_;
   size_t failed_visits_ = 0;
-  size_t current_ = 0;
+  size_t current_ = 0;  // modulo their count
   Channel channel_;
 };
 
@@ -424,19 +451,19 @@ bool IsUnsafeEtcdRelease(const std::string& release) {
 std::vector<std::string> FindEtcdTroubles(const EtcdOptions& options) {
   std::vector<std::string> findings;
   bool all_refuse = !options.insecure;
-  for (const std::string& endpoint : options.endpoints) {
-    EtcdOptions one = options;
-    one.endpoints = {endpoint};
-    const Result<std::unique_ptr<Members>> member = Members::Create(one);
+  const Result<std::unique_ptr<Members>> members = Members::Create(options);
+  if (!members.ok()) return findings;
+  size_t position = 0;
+  for (const Members::Member& member : (*members)->Find(kFirstAttemptTimeout)) {
+    (*members)->MoveTo(position++);
     pb::StatusResponse response;
     const auto ask = [&](const Channel& channel, grpc::ClientContext& context) {
       return pb::Maintenance::Stub(channel).Status(&context, {}, &response);
     };
-    const grpc::StatusCode code =
-        member.ok() ? (*member)->Once(ask, kFirstAttemptTimeout).error_code() : grpc::UNKNOWN;
+    const grpc::StatusCode code = (*members)->Once(ask, kFirstAttemptTimeout).error_code();
     all_refuse = all_refuse && code == grpc::UNAVAILABLE;
     if (code == grpc::OK && IsUnsafeEtcdRelease(response.version())) {
-      findings.push_back(Cat("etcd at ", endpoint, " is release ", response.version(),
+      findings.push_back(Cat("etcd at ", member.address, " is release ", response.version(),
                              ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
     }
   }

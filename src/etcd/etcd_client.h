@@ -12,7 +12,7 @@
 namespace sheaf {
 
 struct EtcdOptions {
-  std::vector<std::string> endpoints;  // "host:port" of each member.
+  std::vector<std::string> endpoints;  // "host:port" of each member, or of several that share a name.
   bool insecure = false;               // Plain text; the three paths below are then unused.
   std::string ca_path;
   std::string cert_path;

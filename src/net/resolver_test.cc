@@ -14,6 +14,34 @@
 namespace sheaf {
 namespace {
 
+using Names = std::vector<std::string>;
+
+SocketAddresses Parsed(const Names& numbers) {
+  SocketAddresses addresses;
+  for (const std::string& each : numbers) addresses.push_back(*SocketAddress::Parse(each));
+  return addresses;
+}
+
+TEST(Resolver, ANameWithSeveralAddressesOfOneFamilyIsSeveralServers) {
+  const auto resolver = std::make_shared<Resolver>([](const std::string& name) -> Result<SocketAddresses> {
+    if (name == "many:1") return Parsed({"[::1]:1", "127.0.0.2:1", "127.0.0.1:1"});
+    if (name == "one:2") return Parsed({"[::1]:2", "127.0.0.1:2", "127.0.0.1:2"});
+    return Status(Code::kUnavailable, "no such name");
+  });
+  EXPECT_EQ(resolver->FindServers({"one:2", "many:1", "unknown:3", "127.0.0.9:4", "no port"}, 1h),
+            (Names{"one:2", "127.0.0.1:1", "127.0.0.2:1", "[::1]:1", "unknown:3", "127.0.0.9:4", "no port"}));
+}
+
+TEST(Resolver, FindsServersThatANameGainsLater) {
+  const auto resolver = std::make_shared<Resolver>([asked = false](const std::string&) mutable {
+    return std::exchange(asked, true) ? Parsed({"127.0.0.1:1", "127.0.0.2:1"}) : Parsed({"127.0.0.1:1"});
+  });
+  EXPECT_EQ(resolver->FindServers({"name:1"}, 1h), Names{"name:1"});
+  for (const Time end = Now() + 1min; Now() < end && resolver->FindServers({"name:1"}).size() == 1;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(resolver->FindServers({"name:1"}), (Names{"127.0.0.1:1", "127.0.0.2:1"}));
+}
+
 // glibc's lock is taken in a lookup, and again when its thread ends.
 TEST(Resolver, AForkWaitsForALookupAndTheEndOfItsThread) {
   static std::atomic<bool> ended;

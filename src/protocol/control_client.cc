@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "config/cluster_config.h"
+#include "net/resolver.h"
 #include "net/rpc_client.h"
 #include "protocol/restored_catalog.h"
 
@@ -30,19 +31,28 @@ Status UnknownOutcome(const DraftRef& draft, const Status& why) {
                draft.key, " is safe");
 }
 
+std::string After(const std::string& controller, const std::vector<std::string>& all) {
+  return all[(std::ranges::find(all, controller) - all.begin() + 1) % all.size()];
+}
+
 class Controllers {
  public:
-  Controllers(Security security, std::vector<std::string> addresses)
-      : addresses_(std::move(addresses)),
+  Controllers(Security security, std::vector<std::string> configured)
+      : configured_(std::move(configured)),
+        resolver_(security.resolver()),
         rpc_(std::move(security), {.expected = AnyOf(Role::kController),
                                    .on_refusal = [this](const std::string& address, const Refusal&) {
                                      const std::lock_guard lock(mutex_);
                                      refusing_.insert(address);
                                    }}) {}
 
+  std::vector<std::string> Find() {
+    addresses_ = WithoutRepeats(resolver_->FindServers(configured_, Resolver::kUsualPatience));
+    return addresses_;
+  }
+
   // Once every controller has refused the hello, no election will help.
-  Result<Bytes> Call(size_t controller, uint16_t type, Bytes payload, Duration timeout) {
-    const std::string& address = addresses_[controller];
+  Result<Bytes> Call(const std::string& address, uint16_t type, Bytes payload, Duration timeout) {
     Result<Bytes> reply = rpc_.Call(address, type, std::move(payload), timeout);
     const std::lock_guard lock(mutex_);
     if (reply.status().code() != Code::kUnavailable) refusing_.erase(address);
@@ -53,7 +63,9 @@ class Controllers {
   }
 
  private:
-  const std::vector<std::string> addresses_;
+  const std::vector<std::string> configured_;
+  const std::shared_ptr<Resolver> resolver_;
+  std::vector<std::string> addresses_;
   std::mutex mutex_;
   std::set<std::string> refusing_;  // guarded by mutex_
   BlockingRpc rpc_;
@@ -72,24 +84,26 @@ Result<std::unique_ptr<ControlClient>> ControlClient::Connect(const ClusterConfi
     return Error(Code::kInvalidArgument, "the configuration lists no controllers");
   SHEAF_ASSIGN(Security security, Security::Load(cluster.credentials));
   options.model = cluster.model;
-  Transport transport = std::bind_front(
-      &Controllers::Call, std::make_shared<Controllers>(std::move(security), cluster.controllers));
-  return std::make_unique<ControlClient>(std::move(transport), cluster.controllers.size(),
+  const auto controllers = std::make_shared<Controllers>(std::move(security), cluster.controllers);
+  return std::make_unique<ControlClient>(std::bind_front(&Controllers::Call, controllers),
+                                         std::bind_front(&Controllers::Find, controllers),
                                          std::move(options));
 }
 
-ControlClient::ControlClient(Transport transport, size_t controllers, ControlClientOptions options)
-    : transport_(std::move(transport)), controllers_(controllers), options_(std::move(options)) {}
+ControlClient::ControlClient(Transport transport, Finder find, ControlClientOptions options)
+    : transport_(std::move(transport)), find_(std::move(find)), options_(std::move(options)) {}
 
 Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
   const Time give_up = Now() + options_.patience;
   while (true) {
     std::string reasons;
     Status denial;
-    size_t denier = 0;
+    std::string denier;
     bool accepted =
         false;  // by a standby, so a denial is the other controller's fault, such as a wrong clock
-    for (size_t tried = 0; tried < controllers_; ++tried) {
+    const std::vector<std::string> controllers = find_();
+    if (!Lists(controllers, leader_)) leader_ = controllers.front();
+    for (size_t tried = 0; tried < controllers.size(); ++tried) {
       ++attempts_;
       Result<Bytes> reply = transport_(leader_, type, payload, kCallTimeout);
       const Code code = reply.status().code();
@@ -97,7 +111,7 @@ Result<Bytes> ControlClient::CallLeader(uint16_t type, const Bytes& payload) {
       if (code == Code::kPermissionDenied) std::tie(denial, denier) = std::pair(reply.status(), leader_);
       accepted = accepted || code == Code::kNotLeader;
       reasons += Cat(tried == 0 ? "" : "; ", reply.status().message());
-      leader_ = (leader_ + 1) % controllers_;
+      leader_ = After(leader_, controllers);
       if (options_.interrupted && options_.interrupted())
         return Error(Code::kCancelled, "interrupted while waiting for a leader");
       if (code == Code::kDeadlineExceeded && Now() >= give_up) break;
@@ -141,7 +155,7 @@ Result<Reply> ControlClient::Command(uint16_t type, Request request) {
     if (options_.interrupted && options_.interrupted())
       return fail(Error(Code::kCancelled, "interrupted while waiting for a leader"));
     if (Now() >= give_up) return fail(reply.status());
-    if (reply.status().code() == Code::kDeadlineExceeded) leader_ = (leader_ + 1) % controllers_;
+    if (reply.status().code() == Code::kDeadlineExceeded) leader_ = After(leader_, find_());
     std::this_thread::sleep_for(kRetryPause);
   }
 }

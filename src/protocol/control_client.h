@@ -32,14 +32,16 @@ Status CheckKnowsVersions(const ClusterStatus& status);
 // Finds the leader, and repeats a call across timeouts and changes of leader. One thread may call at a time.
 class ControlClient {
  public:
-  // Sends one message to the controller with this index, and waits for its reply.
-  using Transport =
-      std::function<Result<Bytes>(size_t controller, uint16_t type, Bytes payload, Duration timeout)>;
+  // Sends one message to the controller at this address, and waits for its reply.
+  using Transport = std::function<Result<Bytes>(const std::string& controller, uint16_t type, Bytes payload,
+                                                Duration timeout)>;
+  // The controllers' addresses as they are now: at least one.
+  using Finder = std::function<std::vector<std::string>()>;
 
   // Fails only on a bad configuration: no controller need be up yet.
   static Result<std::unique_ptr<ControlClient>> Connect(const ClusterConfig& cluster,
                                                         ControlClientOptions options = {});
-  ControlClient(Transport transport, size_t controllers, ControlClientOptions options);
+  ControlClient(Transport transport, Finder find, ControlClientOptions options);
 
   // Waits until the draft is past kWaiting. An empty key or attempt is replaced by a random one. A retry may
   // find any later phase; from kCommitting on, skip the rows and call Commit. An aborted draft is returned as
@@ -98,9 +100,9 @@ class ControlClient {
   Status Report(const DraftStatus& status) const;
 
   Transport transport_;
-  size_t controllers_;
+  Finder find_;
   ControlClientOptions options_;
-  size_t leader_ = 0;      // the controller to try first
+  std::string leader_;     // the controller to try first
   uint64_t attempts_ = 0;  // messages sent so far
 };
 

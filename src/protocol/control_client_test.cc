@@ -25,14 +25,16 @@ class ControlClientTest : public ::testing::Test {
  protected:
   ControlClient Client(std::deque<Result<Bytes>> replies, Duration patience = {}) {
     replies_ = std::move(replies);
-    const auto transport = [this](size_t controller, uint16_t type, const Bytes&, Duration) -> Result<Bytes> {
-      sent_.emplace_back(controller, type);
+    const auto transport = [this](const std::string& controller, uint16_t type, const Bytes&,
+                                  Duration) -> Result<Bytes> {
+      sent_.emplace_back(std::stoul(controller), type);
       if (replies_.empty()) return Status(Code::kUnavailable, "connection refused");
       Result<Bytes> reply = replies_.front();
       replies_.pop_front();
       return reply;
     };
-    return {transport, 3, {.patience = patience, .interrupted = [this] { return interrupted_; }}};
+    const auto find = [] { return std::vector<std::string>{"0", "1", "2"}; };
+    return {transport, find, {.patience = patience, .interrupted = [this] { return interrupted_; }}};
   }
 
   const CommitDraft commit_{{kDraft, "key"}, true};
@@ -128,7 +130,7 @@ TEST(CheckKnowsVersions, ALeaderWithNoCatalogDoesNot) {
 
 TEST(ControlClient, ALostLeaderDoesNotPassForTheFailureOfAConfirmedChange) {
   const auto nobody = [](auto&&...) -> Result<Bytes> { return Status(Code::kUnavailable, "down"); };
-  ControlClient control(nobody, 1, {.patience = {}});
+  ControlClient control(nobody, [] { return std::vector<std::string>{"controller"}; }, {.patience = {}});
   EXPECT_EQ(control.GetStatusAfterChange().status().code(), Code::kUnknownOutcome);
 }
 

@@ -3,6 +3,7 @@
 #include "base/out_of_memory.h"
 #include "model/refusals.h"
 #include "net/callers.h"
+#include "net/resolver.h"
 #include "net/vitals.h"
 #include "protocol/leader_notice.h"
 #include "protocol/node_messages.h"
@@ -365,7 +366,7 @@ Status Router::Readiness() {
 void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
   loop_.Call([&] {
     self_ = std::move(self);
-    controllers_ = std::move(controllers);
+    controllers_ = configured_controllers_ = std::move(controllers);
     if (!controllers_.empty()) led_at_ = Now();
     Beat();
   });
@@ -389,6 +390,7 @@ void Router::Beat() {
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
   const Time sent = Now();
+  if (beats_without_lease_ > 0) controllers_ = security_.resolver()->FindServers(configured_controllers_);
   beats_without_lease_ = std::min(beats_without_lease_ + 1, kBeatsToLoseLeader);
   for (const std::string& controller :
        WithoutRepeats(WithoutRepeats(controllers_, named_controllers_), noticed_leader_)) {

@@ -94,7 +94,8 @@ class Router {
   NodeInfo self_;
   std::atomic<Reachability*> arriving_ = nullptr;  // null once it has arrived
   std::atomic<Time> found_by_clients_at_{};
-  std::vector<std::string> controllers_;
+  std::vector<std::string> configured_controllers_;
+  std::vector<std::string> controllers_;        // that those stand for
   std::vector<std::string> named_controllers_;  // by the last leader
   std::vector<std::string> noticed_leader_;     // Empty, or the address in the last LeaderNotice.
   // While it has a leader, a notice may be from that of a restored copy.

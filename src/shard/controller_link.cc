@@ -40,7 +40,8 @@ ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Wi
       describe_(std::move(describe)),
       incarnation_(Uid::New(context.random)) {
   SHEAF_CHECK(!context.options.controllers.empty());
-  controllers_ = WithoutRepeats(context.options.controllers);
+  configured_ = context.options.controllers;
+  controllers_ = WithoutRepeats(configured_);
   target_ = controllers_.front();
 }
 
@@ -59,7 +60,7 @@ bool ControllerLink::is_late() const {
 }
 
 void ControllerLink::OnOtherCluster(const std::string& address, const std::string& why) {
-  if (Lists(context_.options.controllers, address)) SetRefusal({kOtherCluster, why});
+  if (Lists(configured_, address)) SetRefusal({kOtherCluster, why});
 }
 
 void ControllerLink::OnLeaderAt(const std::string& address) {
@@ -166,8 +167,10 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
     catalogs_.HoldAfter(0);
     return send_catalog_ ? Send() : SendAfter(kHeartbeatHold);
   }
-  if (!reply.controllers.empty())
-    controllers_ = WithoutRepeats(reply.controllers, context_.options.controllers);
+  if (!reply.controllers.empty()) {
+    named_ = reply.controllers;
+    controllers_ = WithoutRepeats(named_, configured_);
+  }
   send_witnessed_ = reply.send_witnessed;
   absent_peers_ = reply.absent_peers;
   witnesses_lost_ = reply.witnesses_lost;
@@ -200,7 +203,13 @@ bool ControllerLink::Obey(const HeartbeatReply& reply) {
   return held || adopted || promised || stored;
 }
 
+void ControllerLink::FindControllers() {
+  const std::vector<std::string> found = context_.host.FindServers(context_.options.controllers);
+  if (std::exchange(configured_, found) != found) controllers_ = WithoutRepeats(named_, configured_);
+}
+
 void ControllerLink::OnFailure(const Status& error) {
+  FindControllers();
   const size_t controllers = controllers_.size();
   if (++failures_ == kRoundsBeforeWarning * controllers) {
     context_.host.Warn(Cat("no controller leads or answers; ", leader(), " gave ", error));

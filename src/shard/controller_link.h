@@ -67,6 +67,7 @@ class ControllerLink {
   void OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply);
   bool Obey(const HeartbeatReply& reply);
   void SetRefusal(const Status& refusal);
+  void FindControllers();
   void OnFailure(const Status& error);
 
   NodeContext& context_;
@@ -75,7 +76,9 @@ class ControllerLink {
   std::function<void(Heartbeat&)> describe_;
   Uid incarnation_;
 
-  std::vector<std::string> controllers_;  // those configured, and those that a leader last named
+  std::vector<std::string> configured_;   // the controllers that the configuration stands for
+  std::vector<std::string> named_;        // by the last leader
+  std::vector<std::string> controllers_;  // both
   std::string target_;
   std::optional<Answer> waiting_;  // for its catalog to be read
   size_t failures_ = 0;            // in a row

@@ -49,7 +49,8 @@ Gossip::Gossip(NodeContext& context, CatalogKeeper& catalogs, const Witness& wit
     : context_(context), catalogs_(catalogs), witness_(witness), link_(link) {}
 
 void Gossip::Start() {
-  asked_seeds_ = context_.options.seeds.empty();
+  seeds_ = context_.host.FindServers(context_.options.seeds);
+  asked_seeds_ = seeds_.empty();
   if (IsInDoubt() || !witness_.report().synced.stored.cluster.empty())
     leases_.Grant(kAnyNode, 0, 0, context_.host.Now());
   context_.host.After(kHeadStartForControllers, [this] { BeginRound(); });
@@ -227,7 +228,7 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
   const auto on_reply = [this, address, stranger, round](const Result<CatalogNews>& theirs) {
     seeds_clusters_.erase(address);
     if (theirs.ok()) {
-      if (!theirs->stamp.cluster.empty() && Lists(context_.options.seeds, address))
+      if (!theirs->stamp.cluster.empty() && Lists(seeds_, address))
         seeds_clusters_[address] = theirs->stamp.cluster;
       round->anyone_answered = true;
       round->stranger_answered = round->stranger_answered || stranger;
@@ -257,7 +258,7 @@ void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs) {
     answers_[address] = {theirs.disk, now, theirs.catching_up};
   if (theirs.stamp.cluster.empty() || theirs.stamp.cluster != catalogs_.known().stamp.cluster) return;
   lonely_rounds_ = 0;
-  if (Lists(context_.options.seeds, address)) seed_agrees_until_ = now + 2 * kLongestStrangersInterval;
+  if (Lists(seeds_, address)) seed_agrees_until_ = now + 2 * kLongestStrangersInterval;
 }
 
 void Gossip::EndRound(const Round& round) {
@@ -296,8 +297,8 @@ std::set<std::string> Gossip::ChooseStrangers() {
     strangers_.clear();
     new_strangers_at_ = context_.host.Now() + kLongestStrangersInterval;
   }
-  std::set<std::string> chosen =
-      KeepSome({context_.options.seeds.begin(), context_.options.seeds.end()}, kSeedsAsked);
+  seeds_ = context_.host.FindServers(context_.options.seeds);
+  std::set<std::string> chosen = KeepSome({seeds_.begin(), seeds_.end()}, kSeedsAsked);
   for (const std::string& seed : chosen) members.erase(seed);
   chosen.merge(KeepSome(std::move(members), kMembersAsked));
   std::erase_if(strangers_, [&](const auto& kept) { return !chosen.contains(kept.first); });

@@ -115,6 +115,7 @@ class Gossip {
   std::map<std::string, uint32_t> strangers_;  // those in use, and their timeouts in a row
   Time new_strangers_at_;
 
+  std::vector<std::string> seeds_;  // that the configuration stands for
   bool asked_seeds_ = false;
   bool warned_of_seeds_ = false;
   std::map<std::string, Uid> seeds_clusters_;  // by each seed's last answer, if it has one

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/clock.h"
 #include "base/codec.h"
@@ -46,6 +47,11 @@ class NodeHost {
   // The request may be lost, late or repeated.
   virtual void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
                     ReplyTask done) = 0;
+
+  // As Resolver::FindServers, without waiting.
+  virtual std::vector<std::string> FindServers(const std::vector<std::string>& configured) {
+    return configured;
+  }
 
   // Closes the connections that have carried rows to drafts, unless a call is in flight.
   virtual void CloseUploads() = 0;

@@ -6,6 +6,7 @@
 #include "base/thread.h"
 #include "model/read_messages.h"
 #include "net/callers.h"
+#include "net/resolver.h"
 #include "protocol/leader_notice.h"
 #include "protocol/scan_messages.h"
 #include "protocol/write_messages.h"
@@ -218,6 +219,10 @@ void ShardServer::Call(const std::string& address, uint16_t type, Bytes request,
         (type == kScanCopy || type == kReplayUpload ? repair_client_ : upload_client_)
             .Call(address, type, request, timeout, hand_back);
       });
+}
+
+std::vector<std::string> ShardServer::FindServers(const std::vector<std::string>& configured) {
+  return security_.resolver()->FindServers(configured);
 }
 
 void ShardServer::ReleaseSpareMemory() {

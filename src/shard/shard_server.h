@@ -56,6 +56,7 @@ class ShardServer final : private NodeHost {
   void Run(Lane lane, Task work, Task done) override;
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
             ReplyTask done) override;
+  std::vector<std::string> FindServers(const std::vector<std::string>& configured) override;
   void CloseUploads() override { upload_client_.CloseUnused(); }
   void ReleaseSpareMemory() override;
   void Declare(const Uid& founding, Health health) override;

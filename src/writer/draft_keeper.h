@@ -18,6 +18,7 @@ class DraftKeeper {
   void Remind();
 
   std::vector<std::string> controllers_;
+  std::shared_ptr<Resolver> resolver_;
   Payload reminder_;
   Duration period_;
   EventLoop loop_{"draft-keeper"};

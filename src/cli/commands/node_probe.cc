@@ -6,6 +6,7 @@
 
 #include "base/random.h"
 #include "model/shard_call.h"
+#include "net/resolver.h"
 
 namespace sheaf {
 namespace {
@@ -57,12 +58,12 @@ Result<std::unique_ptr<NodeProbe>> NodeProbe::Connect(const ClusterConfig& confi
 }
 
 NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
-    : entry_points_(config.seeds),
-      routers_(config.routers),
+    : entry_points_(security.resolver()->FindServers(config.seeds, Resolver::kUsualPatience)),
+      routers_(security.resolver()->FindServers(config.routers, Resolver::kUsualPatience)),
       controllers_(config.controllers),
       model_(config.model),
       security_(std::move(security)),
-      moved_seeds_(config.seeds),
+      moved_seeds_(entry_points_),
       rpc_(security_, {.on_hello =
                            [this](const std::string& address, const Hello& hello) {
                              const std::lock_guard lock(mutex_);
@@ -74,7 +75,7 @@ NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
                              healths_[address] = health;
                            }}) {
   security_.identity().BindToFirstAnswer(false);
-  entry_points_.insert(entry_points_.end(), config.routers.begin(), config.routers.end());
+  entry_points_.insert(entry_points_.end(), routers_.begin(), routers_.end());
 }
 
 Result<View> NodeProbe::FetchView() {
@@ -109,7 +110,8 @@ Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& re
     return views;
   }
   // The seeds may all have been replaced, or disagree.
-  Result<std::vector<View>> from_leader = FetchFrom(controllers_, requests);
+  Result<std::vector<View>> from_leader =
+      FetchFrom(security_.resolver()->FindServers(controllers_, Resolver::kUsualPatience), requests);
   return from_leader.ok() ? std::move(from_leader) : std::move(views);
 }
 

@@ -10,6 +10,7 @@
 #include "cli/commands/reach.h"
 #include "cli/text_table.h"
 #include "config/cluster_config.h"
+#include "net/resolver.h"
 #include "net/socket.h"
 
 namespace sheaf {
@@ -43,14 +44,16 @@ Result<std::vector<std::string>> NameSeeds(const ClusterConfig& config, ControlC
                                            const std::vector<std::string>& lost) {
   SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
   SHEAF_ASSIGN(const ClusterStatus status, control.GetStatus());
-  std::vector<std::string> seeds = NameThoseThatAnswer(config.seeds, security);
+  std::vector<std::string> addresses = config.seeds;
+  std::erase_if(addresses, [&](const std::string& seed) { return Lists(lost, seed); });
+  addresses = security.resolver()->FindServers(addresses, /*patience=*/1min);
+  std::vector<std::string> seeds = NameThoseThatAnswer(addresses, security);
   for (std::string& seed : seeds) {
     const auto is_it = [&](const NodeStatus& each) {
       const NodeInfo& node = each.node.info;
       return Lists(lost, node.name) && (seed == node.address || LeadToOnePlace(seed, node.address));
     };
-    const auto node =
-        Lists(config.seeds, seed) ? std::ranges::find_if(status.nodes, is_it) : status.nodes.end();
+    const auto node = Lists(addresses, seed) ? std::ranges::find_if(status.nodes, is_it) : status.nodes.end();
     if (node != status.nodes.end()) seed = node->node.info.name;
   }
   return seeds;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/commands/node_probe.h"
+#include "net/resolver.h"
 #include "protocol/control_client.h"
 
 namespace sheaf {
@@ -122,7 +123,8 @@ Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optio
   Result<ClusterStatus> from_nodes = AskShardNodes(config, /*of_all_models=*/!model);
   if (from_leader.ok() && (!from_nodes.ok() || from_nodes->cluster.empty())) {
     // The leader knows of no node to name, and the silent seeds may have the catalog.
-    std::vector<std::string>& silent = from_leader->recovery.awaited = config.seeds;
+    std::vector<std::string>& silent = from_leader->recovery.awaited =
+        std::make_shared<Resolver>()->FindServers(config.seeds, Resolver::kUsualPatience);
     for (const NodeStatus& each : from_leader->nodes) {
       if (each.up) std::erase(silent, each.node.info.address);
     }
