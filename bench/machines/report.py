@@ -60,7 +60,7 @@ def merge_sheaf(programs: Path, parts: list[Path], step: Step) -> Outcome:
 
 
 def merge_bare(began: float, parts: list[Path], step: Step) -> Outcome:
-    each = [part.read_text().split() if part.exists() else [] for part in parts]
+    each = [part.read_text().split() for part in parts]
     if not all(words and words[-1][-1].isdigit() for words in each):
         return Outcome({"error": "a ranker did not finish"})
     numbers = [float(word) for words in each for word in words]
@@ -81,6 +81,14 @@ def merge_bare(began: float, parts: list[Path], step: Step) -> Outcome:
 def print_outcome(
     label: str, merge: Callable[[list[Path]], Outcome], rankers: list[Path], others: list[Path]
 ) -> None:
+    missing = [part for part in others + rankers if not part.exists()]
+    for part in missing:
+        print(
+            f"  PROBLEM on {part.parents[1].name}: it left no {part.name}, so the next figures are without it"
+        )
+    rankers, others = ([part for part in some if part not in missing] for some in (rankers, others))
+    if not rankers:
+        return
     whole = merge(others + rankers)
     print(f"  {label}", *(f"{key}={rounded(value)}" for key, value in whole.figures.items()))
     shares = sorted(merge([part]).figures.get("on_time_share", 0) for part in rankers)
