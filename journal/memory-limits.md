@@ -33,8 +33,23 @@ A gRPC answer is reserved in `Batch::Add`, where its version and so its size are
 
 Both ran under cgroup v1. v2 has been tried only on made-up files. Nothing was timed, neither the saved copies nor the counting.
 
+## Caches and queues
+
+These are measured, and not counted, so each also has a bound that follows the limit. The parts were reasoned, not tuned.
+
+| Use | Part of the limit |
+|---|---|
+| A router's hot caches, for all models, with their overhead and a cut-over's second copy | 1/2 |
+| The answers of a model's waiting lookups, of which only the IDs are held | 1/4 |
+| Those of its running lookups | 1/8 |
+| Its parked IDs; a node's upload queue | 1/32 each |
+| A node's sweep cache | 1/64 |
+
+A cap on `cache_bytes` alone would not do: by the sizes of its parts, a cache of 16-byte rows takes seven times that, and one of 256-byte rows 2.3 times.
+Dividing the memory by traffic would empty an idle model's cache on any machine. So small caches get what they want, and the others equal parts of the rest.
+The caches and the lookup queue have tests, with a made-up limit. The last two rows have none of their own.
+
 ## Left
 
-These are measured, so they shrink the room, but their own bounds do not follow the limit: a router's hot cache, its queue,
-parked lookups and native calls in flight; a node's 64 MiB upload queue and 32 MiB sweep cache; unfinished frames of up to 256 KiB.
+Each model has its own queues, and a large running lookup counts for only 5 MiB in them. Unfinished frames of up to 256 KiB are not counted.
 Idle connections follow the limit, but may take most of it.
