@@ -25,9 +25,8 @@ namespace {
 
 constexpr size_t kWindowIds = 512;
 constexpr size_t kStride = 16;
-constexpr size_t kBucketsAhead = 64;      // IDs between FetchBucket and FindSlot.
-constexpr size_t kSlotsAhead = 64;        // IDs between FindSlot and the copy.
-constexpr size_t kBurstIds = 16;          // Few, so that memory is not idle while rows are checked.
+constexpr size_t kBucketsAhead = 32;      // IDs between FetchBucket and FindSlot.
+constexpr size_t kSlotsAhead = 32;        // IDs between FindSlot and the copy.
 constexpr size_t kMostPackedBytes = 512;  // Of one table's extents and directory.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
@@ -53,7 +52,8 @@ template <GatherLoop kLoop, size_t kRowBytes>
 class Window {
  public:
   [[gnu::always_inline]] bool Gather(const TableView* tables, std::span<const CallSection> sections,
-                                     std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses) {
+                                     std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses,
+                                     Pace pace) {
     if (ids.empty()) return true;
     sound_ = tables->IsSound();
     for (const CallSection& section : sections) {
@@ -76,7 +76,7 @@ class Window {
       if (!sound_) break;
       FindBuckets(some.size());
       std::fill_n(statuses + start, some.size(), RowStatus::kFound);
-      rows = CopyRows(some, rows, /*in_bursts=*/ids.size() <= kWindowIds);
+      rows = CopyRows(some, rows, pace);
       Settle(some, statuses + start);
     }
     return sound_;
@@ -114,14 +114,11 @@ class Window {
 
   // Copies the rows that are in the first slot that their bucket suggests, and notes the others as doubts.
   // Returns the end of the rows.
-  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows, bool in_bursts) {
+  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows, Pace pace) {
     const size_t count = ids.size();
     doubt_count_ = 0;
-    const std::byte* fetched_rows = rows;
     const auto fetch_slot = [&](size_t i) __attribute__((always_inline)) {
       PrefetchSlot<Cache::kFirst>(slots_[i], RowBytes(i));
-      // The row's place in the reply is as cold as the slot.
-      PrefetchRow(std::exchange(fetched_rows, fetched_rows + RowBytes(i)), RowBytes(i));
     };
     const auto deliver = [&](size_t i) __attribute__((always_inline)) {
       const size_t bytes = RowBytes(i);
@@ -134,26 +131,28 @@ class Window {
       }
       rows += bytes;
     };
-    in_bursts ? RunInBursts(count, fetch_slot, deliver) : RunEvenly(count, fetch_slot, deliver);
+    pace == Pace::kEven ? RunEvenly(count, fetch_slot, deliver)
+                        : RunInBursts(count, static_cast<size_t>(pace), fetch_slot, deliver);
     return rows;
   }
 
-  // For a small call, which finds the TLB cold: prefetches follow each other closely.
-  [[gnu::always_inline]] void RunInBursts(size_t count, const auto& fetch_slot, const auto& deliver) {
+  // Suits a cold TLB: prefetches follow each other closely. Each step stays two bursts behind the one before.
+  [[gnu::always_inline]] void RunInBursts(size_t count, size_t burst, const auto& fetch_slot,
+                                          const auto& deliver) {
+    const auto behind = [&](size_t asked) { return asked == count ? count : asked - std::min(asked, burst); };
     size_t delivered = 0;
     size_t slots = 0;  // How many IDs have had theirs asked for.
     size_t buckets = 0;
     while (delivered < count) {
-      const size_t next = std::min(count, buckets + kBurstIds);
-      for (size_t i = slots; i < buckets; ++i) FindSlot(i);
-      for (size_t i = buckets; i < next; ++i) FetchBucket(i);
-      for (size_t i = slots; i < buckets; ++i) fetch_slot(i);
-      for (size_t i = delivered; i < slots; ++i) deliver(i);
-      delivered = std::exchange(slots, std::exchange(buckets, next));
+      const size_t due = behind(slots), found = behind(buckets), next = std::min(count, buckets + burst);
+      for (size_t i = slots; i < found; ++i) FindSlot(i);
+      for (; buckets < next; ++buckets) FetchBucket(buckets);
+      for (; slots < found; ++slots) fetch_slot(slots);
+      for (; delivered < due; ++delivered) deliver(delivered);
     }
   }
 
-  // For a large one: the work hides behind the fetches.
+  // Suits a warm one: the work hides behind the fetches.
   [[gnu::always_inline]] void RunEvenly(size_t count, const auto& fetch_slot, const auto& deliver) {
     const auto find_and_fetch_slot = [&](size_t i) __attribute__((always_inline)) {
       FindSlot(i);
@@ -346,6 +345,12 @@ Gatherer::Gatherer(std::span<const TableView> tables, GatherLoop loop) : gather_
     *view++ = table;
   }
   memory_ = std::move(memory).Freeze();
+}
+
+bool Gatherer::Gather(std::span<const CallSection> sections, std::span<const uint64_t> ids, std::byte* rows,
+                      RowStatus* statuses) const {
+  thread_local PaceChooser chooser;
+  return chooser.Run(ids.size(), [&](Pace pace) { return Gather(sections, ids, rows, statuses, pace); }, Now);
 }
 
 }  // namespace sheaf

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "model/shard_call.h"
 #include "sheaf/table.h"
+#include "store/pace_chooser.h"
 #include "store/table_view.h"
 
 namespace sheaf {
@@ -25,14 +26,16 @@ class Gatherer {
 
   const TableView& table(size_t number) const { return tables_[number]; }
 
-  // Copy::Gather has the contract.
+  // Copy::Gather has the contract. Goes at the pace that has been fastest on this thread.
   [[nodiscard]] bool Gather(std::span<const CallSection> sections, std::span<const uint64_t> ids,
-                            std::byte* rows, RowStatus* statuses) const {
-    return gather_(tables_, sections, ids, rows, statuses);
+                            std::byte* rows, RowStatus* statuses) const;
+  [[nodiscard]] bool Gather(std::span<const CallSection> sections, std::span<const uint64_t> ids,
+                            std::byte* rows, RowStatus* statuses, Pace pace) const {
+    return gather_(tables_, sections, ids, rows, statuses, pace);
   }
 
   using Function = bool (*)(const TableView* tables, std::span<const CallSection> sections,
-                            std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses);
+                            std::span<const uint64_t> ids, std::byte* rows, RowStatus* statuses, Pace pace);
 
  private:
   Function gather_;

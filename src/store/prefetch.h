@@ -12,12 +12,6 @@ namespace sheaf {
 
 inline constexpr size_t kMaxPrefetchBytes = 1024;  // The processor follows a longer row by itself.
 
-// Leaves out the last line if the row ends inside it. Where rows lie end to end, the next row has that line.
-template <Cache kCache = Cache::kSecond>
-[[gnu::always_inline]] inline void PrefetchRow(const std::byte* row, size_t row_bytes) {
-  PrefetchBytes<kCache>(row, std::min(row_bytes, kMaxPrefetchBytes));
-}
-
 template <Cache kCache = Cache::kSecond>
 [[gnu::always_inline]] inline void PrefetchSlot(const std::byte* slot, size_t row_bytes) {
   const size_t bytes = SlotBytes(std::min(row_bytes, kMaxPrefetchBytes));

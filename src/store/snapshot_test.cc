@@ -69,11 +69,13 @@ void ExpectGather(std::span<const Version> versions, uint32_t id_range, GatherLo
       }
     }
   }
-  std::vector rows(expected_rows.size(), std::byte{1});
-  std::vector statuses(ids.size(), RowStatus::kUnavailable);
-  ASSERT_TRUE(Gatherer(views, loop).Gather(sections, ids, rows.data(), statuses.data()));
-  ASSERT_TRUE(statuses == expected_statuses);
-  ASSERT_TRUE(rows == expected_rows);
+  for (const Pace pace : kPaces) {
+    std::vector rows(expected_rows.size(), std::byte{1});
+    std::vector statuses(ids.size(), RowStatus::kUnavailable);
+    ASSERT_TRUE(Gatherer(views, loop).Gather(sections, ids, rows.data(), statuses.data(), pace));
+    ASSERT_TRUE(statuses == expected_statuses);
+    ASSERT_TRUE(rows == expected_rows);
+  }
 }
 
 void ExpectDifference(const Version& target, const Version& base) {

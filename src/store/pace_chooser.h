@@ -1,0 +1,53 @@
+// Finds the pace at which a gather should ask memory for rows. The best one for one processor, row size and
+// share of cold rows takes up to half as long again on the next: see journal/a-measured-pace.md.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/clock.h"
+#include "base/hash.h"
+
+namespace sheaf {
+
+// A burst's value is its number of IDs.
+enum class Pace : uint8_t { kEven = 0, kBurstsOf4 = 4, kBurstsOf8 = 8, kBurstsOf16 = 16 };
+inline constexpr std::array kPaces{Pace::kEven, Pace::kBurstsOf4, Pace::kBurstsOf8, Pace::kBurstsOf16};
+
+// Each round of calls begins with a trial of all paces, and goes on with the one of the lowest median.
+class PaceChooser {
+ public:
+  static constexpr size_t kFewestIds = 64;  // A smaller call is over before its pace matters.
+  static constexpr size_t kSamples = 127;
+  static constexpr size_t kTrialCalls = kSamples * kPaces.size();
+  static constexpr size_t kRoundCalls = 32 * kTrialCalls;
+
+  // Returns `gather(pace)`. Reads the `clock` only in a trial.
+  bool Run(size_t ids, const auto& gather, const auto& clock) {
+    if (ids < kFewestIds) return gather(best_);
+    const size_t call = calls_++ % kRoundCalls;
+    if (call >= kTrialCalls) return gather(best_);
+    // The order varies, since calls may come in a pattern.
+    const size_t sample = call / kPaces.size(), tried = (call + Mix(sample)) % kPaces.size();
+    const Time began = clock();
+    const bool result = gather(kPaces[tried]);
+    costs_[tried][sample] = static_cast<float>((clock() - began).count()) / static_cast<float>(ids);
+    if (call + 1 == kTrialCalls) Choose();
+    return result;
+  }
+
+ private:
+  void Choose() {
+    for (auto& costs : costs_) std::ranges::nth_element(costs, costs.begin() + (kSamples / 2));
+    const auto median = [](const auto& costs) { return costs[kSamples / 2]; };
+    best_ = kPaces[std::ranges::min_element(costs_, {}, median) - costs_.begin()];
+  }
+
+  size_t calls_ = 0;
+  Pace best_ = Pace::kBurstsOf16;
+  std::array<std::array<float, kSamples>, kPaces.size()> costs_{};
+};
+
+}  // namespace sheaf
