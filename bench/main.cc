@@ -62,6 +62,7 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
       .Option("--replicas", &system.replicas, "Default: 3; a peer always has 1")
       .Option("--routers", &system.routers, "Default: one for every seven router cores, and at least 2")
       .Option("--router-threads", &system.router_threads, "Default: the router's own")
+      .Option("--node-threads", &system.node_threads, "Default: a shard node's share of the server cores")
       .Option("--rankers", &system.rankers, "Quiet clients: this many, with one thread each, sharing nothing")
       .Option("--processes", &system.processes, "A process for each ranker, and nothing pinned")
       .Option("--threads", &system.threads, "The busy client's threads; default: one for each client core")

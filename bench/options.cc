@@ -55,7 +55,8 @@ Status Validate(const SystemOptions& options) {
   if (options.shards == 0U || options.shards > kMaxShards) return bad("--shards is from 1 to ", kMaxShards);
   if (options.rankers == 0U || options.rankers > kMaxClients)
     return bad("--rankers is from 1 to ", kMaxClients);
-  for (const auto& count : {options.replicas, options.routers, options.router_threads, options.threads}) {
+  for (const auto& count :
+       {options.replicas, options.routers, options.router_threads, options.node_threads, options.threads}) {
     if (count == 0U || count > kMostThreads)
       return bad("replicas, routers and threads number from 1 to ", kMostThreads);
   }
@@ -84,7 +85,8 @@ Status Validate(const SystemOptions& options) {
 
   if (!options.is_sheaf()) return bad("--cluster is for Sheaf; the benchmark starts its peers itself");
   if (options.shards || options.replicas || options.routers || options.router_threads ||
-      options.router_cores || (!options.direct && (options.no_cache || options.no_defences))) {
+      options.node_threads || options.router_cores ||
+      (!options.direct && (options.no_cache || options.no_defences))) {
     return bad("--cluster has its own shards, replicas, routers and settings, which no flag here can change");
   }
   return {};
@@ -131,6 +133,7 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
 
   if (cores.is_split)
     layout.threads_per_node = std::max(server_cores / (layout.shards * layout.replicas), 1U);
+  if (options.node_threads) layout.threads_per_node = *options.node_threads;
   layout.routers = options.routers.value_or(std::max(router_cores / kCoresPerRouter, kFewestRouters));
   const double cache_factor = options.no_cache ? 0 : options.cache_factor;
   layout.router_cache_share = cache_factor * kLargeCacheShare;

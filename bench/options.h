@@ -16,6 +16,7 @@ enum class PathChoice : uint8_t { kDefault, kRouters, kDirect };
 struct SystemOptions {
   std::string backend = "sheaf";
   std::optional<uint32_t> shards, replicas, routers, router_threads;
+  std::optional<uint32_t> node_threads;
   std::optional<uint32_t> rankers, threads;
   std::optional<uint32_t> client_cores, router_cores;
   std::optional<uint32_t> batch_us, keys_per_command;  // For a peer.
