@@ -115,8 +115,8 @@ def main() -> None:
     parser.add_argument("--in-own-network", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if not options.in_own_network:
-        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "--in-own-network"])
-    call("ip", "link", "set", "lo", "up")
+        faults = options.bin / "sheaf-faults"
+        os.execv(faults, [faults, "enter", sys.executable, *sys.argv, "--in-own-network"])
     with tempfile.TemporaryDirectory(prefix="sheaf-recovery-", dir=options.work_dir) as folder:
         cluster, workload = Path(folder, "cluster"), Path(folder, "workload")
         call(
