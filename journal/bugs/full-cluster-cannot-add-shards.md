@@ -6,5 +6,4 @@
 
 **Fix.** The manual says to make room first. No code changed, and the tester's script still gets its refusal.
 
-**Open.** Full nodes cannot be relieved by spares alone. That needs a new share that uses the old one's rows in place, or whole new sets of nodes, and neither is a small change.
-`tests/bugs/test_full_cluster.py` is expected to fail, and passes with a higher limit.
+**Since.** New nodes [host the full ones' shares](../relieving-full-nodes.md) until the old rows retire.

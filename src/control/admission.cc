@@ -6,6 +6,7 @@
 
 #include "control/candidate.h"
 #include "control/fitness.h"
+#include "control/hosts.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/levels.h"
@@ -280,7 +281,8 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
       };
       for (const std::string& name : current->holders[shard]) {
         if (CountNodes(names, holds) >= catalog.replica_count) break;
-        if (holds(name) && !Lists(names, name) && room.Has(name, shard)) park_on(name);
+        if (!holds(name) || Lists(names, name)) continue;
+        if (catalog.members.at(name).hosted.contains(shard) || room.Has(name, shard)) park_on(name);
       }
       // One that is still fetching the current version is further on than a new one.
       for (const std::string& name : current->holders[shard]) {
@@ -292,6 +294,13 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
     if (const auto stand_in = stand_ins.Choose(shard, usable)) park_on(*stand_in);
   }
   return holders;
+}
+
+Status AssignNodes(const Term& term, Catalog& catalog, DraftRecord& draft) {
+  SHEAF_TRY(SeatNewShards(term, draft, catalog));
+  draft.holders = Restores(draft.kind) ? Holders(draft.plan.shards) : ChooseHolders(term, catalog, draft);
+  AddHosts(term, catalog, draft);
+  return {};
 }
 
 // Moves a retried publish back to the base of its first try, so that it cannot undo what came in between.
@@ -426,7 +435,9 @@ std::optional<Obstacle> FindObstacle(const Term& term, const DraftRecord& draft)
 
 Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Status& refusal) {
   if (refusal.code() != Code::kNoSpace) return refusal;
-  const std::string message = refusal.message() + DescribeOccupants(catalog, draft.model);
+  std::string message = refusal.message() + DescribeOccupants(catalog, draft.model);
+  if (AddsShards(catalog, draft))
+    message += "; with more shards or spares, new nodes could hold the full ones' shares meanwhile";
   if (draft.plan.lanes == 1) return {refusal.code(), message};
   return Error(
       refusal.code(), message, "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",
@@ -434,9 +445,18 @@ Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Stat
       " shards: --lanes 1, in a rebalance or a publish of every table, stores each row once, over all");
 }
 
+Holders ForeseeReplicas(const Term& term, DraftRecord draft) {
+  Holders replicas = term.catalog.replicas;
+  Catalog next = term.catalog;
+  if (!AssignNodes(term, next, draft).ok()) return replicas;
+  for (uint32_t shard = 0; shard < std::min(replicas.size(), draft.holders.size()); ++shard)
+    replicas[shard] = ActingReplicas(next, draft.holders[shard], shard);
+  return replicas;
+}
+
 Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) {
   Catalog next = term.catalog;
-  SHEAF_TRY(SeatNewShards(term, draft, next));
+  SHEAF_TRY(AssignNodes(term, next, draft));
   const Uid id{term.random.Next(), next.next_serial++};
   draft.id = id;
   draft.author = term.caller;
@@ -444,7 +464,6 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft) 
   draft.asked = term.NewTicket();
   if (request.asked != Ticket()) draft.asked = std::min(draft.asked, request.asked);
   next.EditModel(draft.model);
-  draft.holders = takes_rows ? ChooseHolders(term, next, draft) : Holders(draft.plan.shards);
   if (takes_rows && ReplacesEverything(next, draft)) draft.traffic = PlanningTraffic(term, request, draft);
   RememberTry(next, draft);
   next.drafts.push_back(std::move(draft));

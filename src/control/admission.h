@@ -28,4 +28,7 @@ Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Stat
 // failure nothing has changed.
 Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft);
 
+// For a dry run: the ActingReplicas that the draft would have, of each shard that has seats already.
+Holders ForeseeReplicas(const Term& term, DraftRecord draft);
+
 }  // namespace sheaf

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/fitness.h"
+#include "control/hosts.h"
 
 namespace sheaf {
 namespace {
@@ -64,12 +65,14 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
       (draft.kind == DraftKind::kPublish && draft.terms.wholes.empty() &&
        std::ranges::count(draft.tables, ChangeKind::kReplace, &DraftTable::change) == 0);
   Tally tally;
-  std::vector<std::string> counted = term.catalog.replicas[shard];
+  const std::vector<std::string> replicas = ActingReplicas(term.catalog, candidate.holders[shard], shard);
+  std::vector<std::string> counted = replicas;
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
-    const bool own = Lists(term.catalog.replicas[shard], name);
+    const bool own = Lists(replicas, name);
     const bool counts =
-        own || (IsOutgoingReplica(term, name, shard) && !SharesMachineWithAny(term.catalog, name, counted));
+        own || ((Lists(term.catalog.replicas[shard], name) || IsOutgoingReplica(term, name, shard)) &&
+                !SharesMachineWithAny(term.catalog, name, counted));
     const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
     const CopyState state = copy == nullptr ? CopyState::kWorking : copy->state;
     if (state == CopyState::kHeld) {

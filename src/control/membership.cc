@@ -336,6 +336,12 @@ void MaintainHolders(Term& term) {
     ListReplicasFirst(term.catalog, version);
     ReleaseExtraHolders(term, version);
   }
+  for (auto& member : term.catalog.members) {
+    std::erase_if(member.second.hosted, [&](uint32_t shard) {
+      return IsReleased(term.catalog, member.first, shard) ||
+             Lists(term.catalog.replicas[shard], member.first);
+    });
+  }
   std::erase_if(term.unseated,
                 [&](const auto& entry) { return IsReleased(term.catalog, entry.first, entry.second); });
 }

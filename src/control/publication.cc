@@ -7,6 +7,7 @@
 #include "control/candidate.h"
 #include "control/grace.h"
 #include "control/history.h"
+#include "control/hosts.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/plan_choice.h"
@@ -160,7 +161,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
   const std::optional<Obstacle> obstacle = FindObstacle(term_, draft);
   if (request.dry_run || obstacle) {
     DraftStatus status = Summarize(draft);
-    if (request.dry_run) status.error = CheckRoom(term_, draft);
+    if (request.dry_run) status.error = CheckRoom(term_, draft, ForeseeReplicas(term_, draft));
     status.phase = request.dry_run ? DraftPhase::kPlanned : DraftPhase::kWaiting;
     status.detail = obstacle ? obstacle->detail : "";
     status.queued = obstacle && obstacle->ends_by_itself;
@@ -295,7 +296,8 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
       const DraftReport* report = term_.fleet.FindDraft(name, draft.id, shard);
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
-      } else if (Lists(term_.catalog.replicas[shard], name) &&
+      } else if (!report->error.ok() &&
+                 Lists(ActingReplicas(term_.catalog, draft.holders[shard], shard), name) &&
                  AbortsDraft(term_, shard, report->error, report->is_disk_failure, sick_replicas)) {
         return AdviseOnRoom(term_.catalog, draft, report->error.Within(Cat("shard ", shard, " on ", name)));
       }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/fitness.h"
+#include "control/hosts.h"
 #include "control/publication.h"
 #include "control/retry_keys.h"
 #include "control/witnesses.h"
@@ -225,6 +226,7 @@ std::optional<std::string> Publication::AwaitRecord(uint64_t number, bool patien
   const Holders& holders = version != nullptr ? version->holders : seats;
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
     if (CountNodes(saved.replicas[shard], has_record) < Quorum(saved) ||
+        CountNodes(ActingReplicas(saved, holders[shard], shard), has_record) < Quorum(saved) ||
         (patient && std::ranges::any_of(holders[shard], is_awaited))) {
       return Cat("shard ", shard, " has not recorded the version yet");
     }

@@ -21,9 +21,8 @@ std::vector<TableEntry> WrittenTables(const DraftRecord& draft) {
 
 }  // namespace
 
-Status CheckRoom(const Term& term, const DraftRecord& draft) {
+Status CheckRoom(const Term& term, const DraftRecord& draft, const Holders& replicas) {
   const std::vector<TableEntry> written = WrittenTables(draft);
-  const Holders& replicas = term.catalog.replicas;
   for (uint32_t shard = 0; shard < std::min<size_t>(draft.plan.shards, replicas.size()); ++shard) {
     const uint64_t needed = ShardMemory(draft.plan, written, shard);
     uint32_t short_replicas = 0;

@@ -13,8 +13,8 @@
 
 namespace sheaf {
 
-// kNoSpace if too many replicas of some shard could not reserve the draft's rows now.
-Status CheckRoom(const Term& term, const DraftRecord& draft);
+// kNoSpace if too many `replicas` of some shard could not reserve the draft's rows now.
+Status CheckRoom(const Term& term, const DraftRecord& draft, const Holders& replicas);
 
 // Which nodes can park a copy for a draft, and still keep and rebuild their own shards. It adds the memory up
 // when it is first asked, so it is for one decision, during which the term and the draft change only by Park.

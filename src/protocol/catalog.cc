@@ -258,6 +258,10 @@ View MakeView(const Catalog& catalog, const GetViewRequest& request) {
     for (const auto& names : version.holders) {
       auto& holders = shown.holders.emplace_back();
       for (const std::string& name : names) holders.push_back(positions.at(name));
+      if (holders.size() <= catalog.replica_count) continue;
+      std::ranges::stable_partition(holders, [&](uint32_t node) {
+        return catalog.members.at(view.nodes[node].name).hosted.contains(shown.holders.size() - 1);
+      });
     }
   }
   return view;

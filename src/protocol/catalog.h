@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -57,7 +58,8 @@ struct NodeDescription {
 struct Member {
   NodeDescription node;
   bool draining = false;
-  SHEAF_FIELDS(node, draining)
+  std::set<uint32_t> hosted;  // shards that it serves in place of their replicas (control/hosts.h)
+  SHEAF_FIELDS(node, draining, hosted)
 };
 
 // Where a table's IDs came from. Format 1 did not record it.
