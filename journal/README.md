@@ -64,6 +64,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 |---|---|---|---|---|
 | [a-new-model-every-day](a-new-model-every-day.md) | 2027-01-09 | A new model takes its predecessor's plan and hot lists, and a first plan has lanes wherever they pay. | `src/control/plan_choice.h` | Stands |
 | [rebalancing-in-passes](rebalancing-in-passes.md) | 2027-01-09 | A sender serves a few shards at a time, and leaves slow holders behind. | `src/shard/rebalance_splitter.h` | Stands |
+| [relieving-full-nodes](relieving-full-nodes.md) | 2027-01-09 | New nodes host full nodes' shares until the old rows retire. | `src/control/hosts.h` | Stands |
 | [parking-for-a-zone](parking-for-a-zone.md) | 2027-01-09 | Stand-ins are surveyed once for all shards, and open drafts count against their room. | `src/control` | Stands |
 | [dealing-seats](dealing-seats.md) | 2027-01-08 | All open seats are dealt together, by a minimum-cost flow. | `src/control/deal.h` | Stands |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
@@ -78,6 +79,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [kubernetes](kubernetes.md) | 2027-01-09 | Jobs of plain commands found a cluster once, and roll it a reserved zone at a time. | `deploy/helm/sheaf`, `src/control/reservations.h` | Stands |
+| [coming-back-fast](coming-back-fast.md) | 2027-01-09 | A restart loads in parallel, current versions first, and a repair asks all peers at once. | `src/store/loader.h`, `src/shard/fetch_schedule.h` | Stands |
+| [a-deltas-writes](a-deltas-writes.md) | 2027-01-09 | The list of copies and the witness record are still written whole. | `src/store/copy_list.h` | Open |
 | [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/shard/model_room.h` | Stands |
 | [ready-for-the-next](ready-for-the-next.md) | 2027-01-08 | A process is ready once its peers reach it, and it has all that they can give it. | `src/shard/catch_up.h`, `src/protocol/reachability.h` | Stands |
 | [one-name-many-servers](one-name-many-servers.md) | 2027-01-09 | A configured name with several addresses is several servers. | `src/net/resolver.h` | Stands |
