@@ -27,6 +27,17 @@ class NodeReadyTest : public NodeTest {
     return !simulator_.RunUntil(kAmpleTime, [&] { return !WhyUnready(node).empty(); });
   }
 
+  std::string ReadAtOnce(size_t node, const Uid& version) {
+    return ShowReply(nodes_[node]->agent().read_path().Answer(CallFor(version, {1})));
+  }
+  // In steps that are shorter than those of a load.
+  void StepUntil(const std::function<bool()>& done) {
+    for (const Time end = simulator_.now() + kAmpleTime; !done(); simulator_.RunFor(10us)) {
+      ASSERT_EQ(simulator_.failure(), "");
+      ASSERT_LT(simulator_.now(), end);
+    }
+  }
+
   void Roll(bool wipe) {
     for (size_t node = 0; node < nodes_.size(); ++node) {
       nodes_[node]->Kill(/*power_cut=*/true);
@@ -66,6 +77,32 @@ TEST_F(NodeReadyTest, ARollOntoEmptyDisksKeepsEveryVersionAndASealedDraft) {
   Roll(/*wipe=*/true);
   for (size_t node = 0; node < nodes_.size(); ++node)
     EXPECT_EQ(Cat(Read(node, older), ' ', Read(node, current), ' ', Read(node, sealed)), "1001 2001 3001");
+}
+
+TEST_F(NodeReadyTest, ServesTheCurrentVersionFirstButIsReadyOnlyWithAll) {
+  StartNodes();
+  const Uid older = Publish(ChangeKind::kReplace, CountingRows(10, 1000));
+  const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, 2000));
+  nodes_[0]->Kill(/*power_cut=*/true);
+  nodes_[0]->Start();
+  StepUntil([&] { return ReadAtOnce(0, current) == "2001"; });
+  EXPECT_EQ(ReadAtOnce(0, older), kRefused);
+  EXPECT_THAT(WhyUnready(0), HasSubstr("loading"));
+  StepUntil([&] { return WhyUnready(0).empty(); });
+  EXPECT_EQ(ReadAtOnce(0, older), "1001");
+}
+
+TEST_F(NodeReadyTest, AnOldDiskIsNotCalledServingBeforeItHasCaughtUp) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  for (uint64_t first = 1000; first <= 20'000; first += 1000) {  // The load races with the peers' news.
+    nodes_[0]->Kill(/*power_cut=*/true);
+    const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, first));
+    nodes_[0]->Start();
+    StepUntil([&] { return nodes_[0]->health() == Health::kServing; });
+    EXPECT_EQ(ReadAtOnce(0, current), Cat(first + 1));
+    simulator_.RunFor(kAmpleTime);
+  }
 }
 
 TEST_F(NodeReadyTest, ARollHandsOnTheRowsOfAnOpenDraft) {
