@@ -210,6 +210,15 @@ size_t Pooler::AddToFeature(std::span<const std::byte* const> rows, const RowSta
   size_t i = 0;
   size_t absent = NextAbsent(statuses, 0, rows.size());
   for (; bag < end; ++bag, out += dim, open = {}) {
+    if (open.added == 0 && !is_mean) {
+      // Most bags are whole, and need only a status.
+      for (; bag < end && i + lengths[bag] <= absent; ++bag, out += dim) {
+        const uint32_t length = lengths[bag];
+        i += length;
+        bag_statuses[bag] = length > 0 ? RowStatus::kFound : RowStatus::kMissing;
+      }
+      if (bag == end) break;
+    }
     const size_t count = std::min<size_t>(lengths[bag] - open.added, rows.size() - i);
     i += count;
     open.found += count;

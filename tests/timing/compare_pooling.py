@@ -51,8 +51,8 @@ def operator(dtype: str, rows: torch.Tensor, count: int, bag: int, weighted: boo
 
 def nanoseconds(call: Callable[[], object]) -> float:
     call()
-    start, calls = time.perf_counter_ns(), 0
-    while (elapsed := time.perf_counter_ns() - start) < 100_000_000:
+    start, calls = time.thread_time_ns(), 0
+    while (elapsed := time.thread_time_ns() - start) < 100_000_000:
         call()
         calls += 1
     return elapsed / calls
@@ -64,7 +64,7 @@ def summary(times: list[float]) -> str:
 
 def main(program: str = "build/release/tests/timing/time_pooling") -> None:
     torch.set_num_threads(1)
-    print("ns a row, Sheaf / PyTorch: median (worst)")
+    print("CPU ns a row, Sheaf / PyTorch: median (worst)")
     print("rows | dequantised | bags of 1 | of 10 | of 10, weighted | of 100")
     for dtype, dim in itertools.product(["float16", *OPERATORS], [32, 64, 128]):
         rows, cells = rows_of(dtype, dim), []

@@ -1,6 +1,7 @@
 // time_pooling TYPE DIM BAG WEIGHTED: prints the nanoseconds that one row takes to pool, in bags of BAG, or
 // to dequantise if BAG is 0. compare_pooling.py gives it the rows on standard input.
 #include <algorithm>
+#include <ctime>
 #include <iostream>
 #include <random>
 #include <string>
@@ -38,6 +39,7 @@ void Run(TableShape shape, uint32_t bag, bool weighted) {
 
   size_t done = 0;
   const Time start = Now();
+  const std::clock_t cpu_start = std::clock();
   for (; Now() - start < 100ms; done += rows.size()) {
     if (bag == 0) {
       SHEAF_CHECK(Dequantize(shape, table, vectors).ok());
@@ -48,8 +50,8 @@ void Run(TableShape shape, uint32_t bag, bool weighted) {
       pooler.Add(std::span(rows).subspan(first, std::min(kRowsAtOnce, rows.size() - first)),
                  &statuses[first]);
   }
-  std::cout << std::chrono::duration<double, std::nano>(Now() - start).count() / static_cast<double>(done)
-            << '\n';
+  const double cpu_ns = 1e9 * static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+  std::cout << cpu_ns / static_cast<double>(done) << '\n';
 }
 
 }  // namespace
