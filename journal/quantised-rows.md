@@ -46,7 +46,24 @@ without AVX-512. A cell has the median nanoseconds for a row, Sheaf's and then P
 
 Four bits met the aim of being no slower, in bags of 10 or more. Eight bits missed it by up to 26%, and bags of one by up to twice. Those took about twice as long as
 dequantising, which writes the same bytes, so the cost was each bag's. Now a block of columns goes through all the bags of 128 rows, and statuses are counted apart.
-That also removed the special cases for 16 and 32 floats, and left 162 kB. **It has not been timed**, nor has AVX-512. Prefetching the rows is untried.
+That also removed the special cases for 16 and 32 floats, and left 162 kB.
+
+Counting the statuses still cost 2 to 3 ns a bag, so whole bags now get theirs in a tight loop. These are CPU nanoseconds for a row with AVX-512, on one core
+of a very busy machine: the median and the worst of five alternating runs.
+
+| Rows | Before | Tight loop (chosen) | That, and prefetching 8 rows ahead |
+|---|---|---|---|
+| 32 x float16, bags of 1 | 6.3 (6.6) | 4.3 (4.8) | 4.9 (5.0) |
+| 32 x float16, of 10 | 2.0 (2.1) | 1.7 (1.8) | 2.2 (2.2) |
+| 128 x float16, of 1 | 14.6 (14.9) | 12.7 (13.4) | 13.2 (13.2) |
+| 128 x float16, of 10 | 6.0 (6.4) | 5.7 (6.0) | 5.3 (6.1) |
+| 32 x int8, of 1 | 5.8 (6.1) | 3.5 (4.2) | 3.9 (5.0) |
+| 128 x int8, of 10 | 6.2 (6.7) | 5.6 (6.2) | 4.3 (4.8) |
+
+Prefetching helps wide rows as much as it hurts narrow ones, so it was left out. Aligning the rows to cache lines, as PyTorch's are, changed nothing for wide ones.
+
+**The aim is still missed.** Against PyTorch, float16 and int8 take 0.8 to 1.2 times as long at 32 dimensions, and 1.0 to 1.6 at 64 and 128.
+Four bits take 0.5 to 1.0 times as long, but up to 1.3 in bags of one.
 
 ## Layouts
 

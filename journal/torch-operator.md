@@ -43,6 +43,20 @@ A random token for each module would miss Inductor's cache at every start.
 
 Dimensions are arguments of the operator, since a compiled graph would read past a table that had become narrower. The element type is not, so a table can be quantised under a running model.
 
+## Where its time goes
+
+The process's CPU microseconds for one unpooled lookup, on a very busy machine: the median and the worst of nine alternating rounds.
+
+| | 40 IDs of 4 features | 4,000 of 40 |
+|---|---|---|
+| The Python client, with no tensors and no widening | 74 (105) | 276 (365) |
+| The bare operator | 85 (119) | 432 (504) |
+| The eager module | 118 (188) | 558 (629) |
+| Making as many empty tensors from Python | 9 (13) | 95 (121) |
+
+So two tensors for each feature may explain over half of the operator's excess. Views of one tensor would be cheaper, but compilers assume that results share no memory.
+The module's own excess was not explained: the write and the check for a tracer take only 3 to 4 µs. Nothing was changed.
+
 ## Wrong guesses
 
 - Results as two lists and two tensors crashed AOTInductor's code generator, which cannot find a data-dependent size in a nested list. They are one flat list.
