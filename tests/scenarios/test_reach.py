@@ -72,6 +72,7 @@ def test_without_leader_or_replicas_the_commands_claim_nothing_false(cluster: Cl
     name = cluster.status()["cluster"]
     cluster.kill(*cluster.names("controller"))
     assert cluster.status()["cluster"] == name
+    assert "warning: this is what the shard nodes say" in cluster.ask("versions").err
     cluster.kill(*cluster.names("shard"))
     explained = cluster.ask("explain", "t=7")
     assert explained.code == "unavailable"
