@@ -279,7 +279,7 @@ void ControllerService::CheckAddresses() {
   last_checks_ = last_tick_;
   for (const AddressCheck& check : leader_->TakeAddressChecks()) {
     nodes_.CallMessage<ProcessToken>(
-        check.node.address, kGetProcessToken, Empty(), kRouterTimeout,
+        check.node.address, kGetProcessToken, ProcessToken{.padding = FullPacket().padding}, kRouterTimeout,
         [this, check](const Result<ProcessToken>& answer) {
           nodes_.CloseUnused();  // The next call must go where the address leads then.
           if (leader_) leader_->OnAddressChecked(check, answer);
@@ -317,7 +317,7 @@ void ControllerService::SampleTraffic(const std::function<void()>& then) {
       if (leader_) leader_->OnTraffic(name, std::move(traffic));
       if (--*awaited == 0) then();
     };
-    routers_.CallMessage<AllTraffic>(router.address, kGetTraffic, Empty(), kSampleTimeout, done);
+    routers_.CallMessage<AllTraffic>(router.address, kGetTraffic, FullPacket(), kSampleTimeout, done);
   }
 }
 

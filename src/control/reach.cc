@@ -6,12 +6,16 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kCheckInterval = 30s;
 constexpr Duration kRetryInterval = 2s;
 constexpr uint32_t kMissesThatCount = 3;
 // Each call costs a handshake, and a new leader has every node's own to serve as well.
 constexpr size_t kMostInFlight = 8;
 constexpr size_t kMostNamed = 5;
+
+// A small cluster's leader can afford more handshakes for each node.
+Duration CheckInterval(size_t nodes) {
+  return std::clamp<Duration>(static_cast<int64_t>(nodes) * 100ms, 10s, 30s);
+}
 
 }  // namespace
 
@@ -58,7 +62,8 @@ void Reach::OnChecked(const AddressCheck& check, const Result<ProcessToken>& ans
     node.has_answered = true;
     fleet.OnAddressAnswered(check.node.name, check.process, answer->draw);
   }
-  node.due = fleet.now() + (reached && !fleet.HasDisowned(check.node.name) ? kCheckInterval : kRetryInterval);
+  node.due = fleet.now() +
+             (reached && !fleet.HasDisowned(check.node.name) ? CheckInterval(nodes_.size()) : kRetryInterval);
 }
 
 void Reach::CallAnotherSoon(const Fleet& fleet) {
@@ -118,7 +123,8 @@ std::string Reach::DescribeUnreached(const Fleet& fleet) const {
   const size_t count = unreached.size();
   unreached.resize(std::min(count, kMostNamed));
   return Cat(count, " running servers do not answer the leader at the addresses that they advertise: ",
-             JoinNames(unreached), count > kMostNamed ? " and more" : "");
+             JoinNames(unreached), count > kMostNamed ? " and more" : "",
+             " (its calls also fail if full-sized packets are lost)");
 }
 
 }  // namespace sheaf

@@ -20,7 +20,7 @@ namespace sheaf {
 inline constexpr uint16_t kShardCall = 10;       // reader -> shard node or router; model/shard_call.h
 inline constexpr uint16_t kGetView = 11;         // anyone -> shard node or router
 inline constexpr uint16_t kGetRouterState = 21;  // Empty -> RouterState
-inline constexpr uint16_t kGetTraffic = 22;      // Empty -> AllTraffic
+inline constexpr uint16_t kGetTraffic = 22;      // FullPacket -> AllTraffic
 // RouterHeartbeat -> RouterHeartbeatReply; to each controller, every second.
 inline constexpr uint16_t kRouterHeartbeat = 23;
 // Client -> router; cache/hot_messages.h.
@@ -101,9 +101,17 @@ struct Traffic {
 };
 
 // The default model's, and each other's by its name.
+// For a check of health, there and back. A wrong MTU lets heartbeats and handshakes through, and no answer of
+// any size. This is more than a jumbo frame, and less than TCP's first window.
+struct FullPacket {
+  std::string padding = std::string(size_t{10} << 10, '\0');
+  SHEAF_FIELDS(padding)
+};
+
 struct AllTraffic : Traffic {
   std::map<std::string, Traffic> models;
-  SHEAF_FIELDS(requests, ids, models)
+  std::string padding;  // as long as the request
+  SHEAF_FIELDS(requests, ids, models, padding)
 };
 
 // What any server says of its own health.

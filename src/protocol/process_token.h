@@ -9,13 +9,14 @@
 namespace sheaf {
 
 // Both need the controller right, or on a router the router right.
-inline constexpr uint16_t kGetProcessToken = 910;  // Empty from a leader, or the caller's own -> ProcessToken
+inline constexpr uint16_t kGetProcessToken = 910;  // the caller's, nameless from a leader -> ProcessToken
 inline constexpr uint16_t kCallBack = 911;         // CallBack -> CalledBack
 
 struct ProcessToken {
   std::string name;
-  uint64_t draw = 0;  // new at each start
-  SHEAF_FIELDS(name, draw)
+  uint64_t draw = 0;    // new at each start
+  std::string padding;  // a FullPacket's, which the answer repeats
+  SHEAF_FIELDS(name, draw, padding)
 };
 
 // Asks a peer to send kGetProcessToken to the address.

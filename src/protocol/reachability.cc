@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "model/read_messages.h"
+
 namespace sheaf {
 namespace {
 
@@ -25,14 +27,16 @@ void Reachability::Route(Server& server) {
   server.Handle(kGetProcessToken, rights, [this](const Bytes& asker, const Responder& responder) {
     const Result<ProcessToken> theirs = Decode<ProcessToken>(asker);
     if (theirs.ok() && theirs->name.empty()) NoteCalled();
-    responder.Reply(token_);
+    responder.Reply(ProcessToken{token_.name, token_.draw, theirs.ok() ? theirs->padding : ""});
   });
   server.HandleMessage<CallBack>(
       kCallBack, rights, [this](const CallBack& request, const Responder& responder) {
-        Call(request.address, [this, responder](const Result<ProcessToken>& answer) {
+        const auto report = [this, responder](const Result<ProcessToken>& answer) {
           rpc_.CloseUnused();  // The next call must go where the address leads then.
-          responder.Reply(CalledBack{answer.status(), answer.ok() ? *answer : ProcessToken()});
-        });
+          responder.Reply(CalledBack{
+              answer.status(), answer.ok() ? ProcessToken{answer->name, answer->draw} : ProcessToken()});
+        };
+        Call(request.address, report, FullPacket().padding);
       });
   server.AllowUnfounded({kGetProcessToken, kCallBack});
 }
@@ -45,8 +49,11 @@ void Reachability::SetPeers(std::vector<NodeInfo> peers) {
   });
 }
 
-void Reachability::Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done) {
-  rpc_.CallMessage<ProcessToken>(address, kGetProcessToken, token_, kCallPatience, std::move(done));
+void Reachability::Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done,
+                        std::string padding) {
+  rpc_.CallMessage<ProcessToken>(address, kGetProcessToken,
+                                 ProcessToken{token_.name, token_.draw, std::move(padding)}, kCallPatience,
+                                 std::move(done));
 }
 
 Status Reachability::Check() const {

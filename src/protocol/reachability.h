@@ -18,8 +18,8 @@
 namespace sheaf {
 
 // A host may know its own name long before others do, so the server asks a few peers of its own role to call
-// it. All that answer must get through. If none answers, as when it is the last, its own call or any other is
-// enough. Once reached, it asks no more.
+// it. All that answer must get through, with full-sized packets. If none answers, as when it is the last, its
+// own call or any other is enough. Once reached, it asks no more.
 //
 // It has a thread of its own, and any thread may call.
 class Reachability {
@@ -45,7 +45,8 @@ class Reachability {
   bool was_called() const { return was_called_; }
 
   // Who answers at the address. `done` runs on the loop.
-  void Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done);
+  void Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done,
+            std::string padding = "");
 
   // kUnavailable, with the cause, until it has been reached.
   Status Check() const;

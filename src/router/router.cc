@@ -67,7 +67,7 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
     state.process = process_;
     responder.Reply(state);
   });
-  server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes&, const Responder& responder) {
+  server_->Handle(kGetTraffic, kAnyRight, [this](const Bytes& request, const Responder& responder) {
     if (Reachability* const reachability = arriving_) reachability->NoteCalled();
     AllTraffic all;
     models_->ForEach([&](ServedModel& model) {
@@ -75,6 +75,7 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
       (model.serial == kDefaultModel ? all : all.models[model.name]) =
           model.engine.cache_upkeep().tally().traffic();
     });
+    all.padding = FullPacket().padding.substr(0, request.size());
     responder.Reply(all);
   });
   AddHotListRoutes();
