@@ -27,15 +27,10 @@ class NodeReadyTest : public NodeTest {
     return !simulator_.RunUntil(kAmpleTime, [&] { return !WhyUnready(node).empty(); });
   }
 
-  std::string ReadAtOnce(size_t node, const Uid& version) {
-    return ShowReply(nodes_[node]->agent().read_path().Answer(CallFor(version, {1})));
-  }
-  // In steps that are shorter than those of a load.
-  void StepUntil(const std::function<bool()>& done) {
-    for (const Time end = simulator_.now() + kAmpleTime; !done(); simulator_.RunFor(10us)) {
-      ASSERT_EQ(simulator_.failure(), "");
-      ASSERT_LT(simulator_.now(), end);
-    }
+  void LoadHalfway(size_t node) {
+    nodes_[node]->Start();
+    nodes_[node]->Delay(Lane::kStore, 2 * kAmpleTime);
+    simulator_.RunFor(kAmpleTime);
   }
 
   void Roll(bool wipe) {
@@ -84,25 +79,26 @@ TEST_F(NodeReadyTest, ServesTheCurrentVersionFirstButIsReadyOnlyWithAll) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(10, 1000));
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, 2000));
   nodes_[0]->Kill(/*power_cut=*/true);
-  nodes_[0]->Start();
-  StepUntil([&] { return ReadAtOnce(0, current) == "2001"; });
-  EXPECT_EQ(ReadAtOnce(0, older), kRefused);
+  LoadHalfway(0);
+  EXPECT_EQ(nodes_[0]->health(), Health::kServing);
+  EXPECT_EQ(Read(0, current), "2001");
+  EXPECT_EQ(Read(0, older), kRefused);
   EXPECT_THAT(WhyUnready(0), HasSubstr("loading"));
-  StepUntil([&] { return WhyUnready(0).empty(); });
-  EXPECT_EQ(ReadAtOnce(0, older), "1001");
+  ASSERT_TRUE(BecomesReady(0));
+  EXPECT_EQ(Read(0, older), "1001");
 }
 
 TEST_F(NodeReadyTest, AnOldDiskIsNotCalledServingBeforeItHasCaughtUp) {
   StartNodes();
-  Publish(ChangeKind::kReplace, CountingRows(10, 0));
-  for (uint64_t first = 1000; first <= 20'000; first += 1000) {  // The load races with the peers' news.
-    nodes_[0]->Kill(/*power_cut=*/true);
-    const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, first));
-    nodes_[0]->Start();
-    StepUntil([&] { return nodes_[0]->health() == Health::kServing; });
-    EXPECT_EQ(ReadAtOnce(0, current), Cat(first + 1));
-    simulator_.RunFor(kAmpleTime);
-  }
+  const Uid older = Publish(ChangeKind::kReplace, CountingRows(10, 1000));
+  nodes_[0]->Kill(/*power_cut=*/true);
+  const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, 2000));
+  LoadHalfway(0);
+  EXPECT_EQ(nodes_[0]->health(), Health::kBehind);
+  EXPECT_EQ(Read(0, older), "1001");
+  EXPECT_EQ(Read(0, current), kRefused);
+  ASSERT_TRUE(BecomesReady(0));
+  EXPECT_EQ(Read(0, current), "2001");
 }
 
 TEST_F(NodeReadyTest, ARollHandsOnTheRowsOfAnOpenDraft) {

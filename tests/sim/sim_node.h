@@ -35,6 +35,8 @@ class SimNode final : private NodeHost {
 
   bool running() const { return agent_ != nullptr; }
   const NodeAgent& agent() const { return *agent_; }
+  // Puts off the jobs that the lane is given from now on.
+  void Delay(Lane lane, Duration time) { lane_free_at_.at(static_cast<size_t>(lane)) = Now() + time; }
   Health health() const { return health_; }
   Life& life() { return *life_; }
   MemoryEnv& disk() { return disk_; }
