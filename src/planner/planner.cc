@@ -131,6 +131,11 @@ bool CutsCost(const PlanEstimate& change, const PlanEstimate& from, double share
   return change.cost + kRestOfARequest <= (from.cost + kRestOfARequest) * share;
 }
 
+PlanEstimate WithUnmergedCalls(PlanEstimate estimate) {
+  estimate.cost += estimate.unmerged_calls;
+  return estimate;
+}
+
 struct Choice {
   Plan plan;
   PlanEstimate estimate;
@@ -184,7 +189,8 @@ class Planner {
     if (estimate.largest_shard_ratio > options_.memory_factor) return false;
     const double busiest =
         std::max(options_.busiest_shard_ratio, rival.estimate.busiest_shard_ratio * kRoomForDrift);
-    return !sampled_ || (estimate.busiest_shard_ratio <= busiest && !Pays(rival.estimate, estimate));
+    return !sampled_ || (estimate.busiest_shard_ratio <= busiest && !Pays(rival.estimate, estimate) &&
+                         !Pays(WithUnmergedCalls(rival.estimate), WithUnmergedCalls(estimate)));
   }
 
   // Lanes tables in order of merit, skipping `kept_wide` and those that a lane has no room for, and marks

@@ -37,7 +37,8 @@ struct PlanEstimate {
   // For one request that is merged with no other, on the default path. Both are 0 without traffic.
   double calls = 0;  // That the reader makes, to shards and to a router.
   double cost = 0;   // In calls: those, and the router's work for it.
-  // What a router makes beyond that, since it merges fewer large requests. They decide between close plans.
+  // What a router makes beyond that, since it merges fewer large requests. They decide between close plans,
+  // and can be the reason to leave one.
   double unmerged_calls = 0;
 };
 

@@ -35,6 +35,11 @@ Workload Kestrel(uint32_t dim = 32) {
       .Add(10, 4'500, 38, dim);
 }
 Workload Flat() { return Workload().Add(40, 500'000, 100); }
+Workload Heavy() {
+  Workload heavy;
+  for (const uint32_t dim : {8, 16, 32, 64, 96, 128, 192, 256}) heavy.Add(5, 500'000, 100, dim);
+  return heavy;
+}
 
 int64_t LanedCount(const PlannedPlacement& planned) {
   return std::ranges::count(planned.tables, true, &TableEntry::laned);
@@ -93,15 +98,20 @@ TEST(PlannerTest, EqualTablesGetTwoLanesAndSoDoTablesAddedLater) {
 }
 
 TEST(PlannerTest, TablesOfManyWidthsLeaveARouterFewShardsToCall) {
-  Workload heavy;
-  for (const uint32_t dim : {8, 16, 32, 64, 96, 128, 192, 256}) heavy.Add(5, 500'000, 100, dim);
-  const PlannedPlacement planned = heavy.Planned({.shards = 60});
+  const PlannedPlacement planned = Heavy().Planned({.shards = 60});
   EXPECT_EQ(planned.plan.lanes, 2);
   EXPECT_LE(planned.estimate.calls, 30);
   EXPECT_LT(planned.estimate.cost, 37);
   EXPECT_LE(planned.estimate.batch_fanout, 31);
   EXPECT_EQ(LanedCount(planned), 38);
   EXPECT_LT(planned.estimate.largest_shard_ratio, 2);
+}
+
+TEST(PlannerTest, AGuessThatHasRoutersCallEveryShardForLargeRequestsGivesWay) {
+  const Workload heavy = Heavy();
+  const PlannedPlacement guessed = *PlanPlacement(heavy.tables, {}, {.shards = 60});
+  EXPECT_EQ(PlanPlacement(guessed.tables, heavy.traffic, {.shards = 60}, guessed.plan)->plan,
+            (Plan{60, 2, 2}));
 }
 
 TEST(PlannerTest, APlanSurvivesNoiseInTheSampleButNotOtherTraffic) {
