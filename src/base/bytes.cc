@@ -30,7 +30,10 @@ class Bytes::Pool {
         block = common.Pop(capacity);
       }
     }
-    if (block == nullptr) block = Allocate(capacity);
+    if (block == nullptr) {
+      block = Allocate(capacity);
+      if (capacity <= kLargestTouched) Touch(block);
+    }
     block->home = &own;
     return block;
   }
@@ -68,6 +71,7 @@ class Bytes::Pool {
  private:
   static constexpr size_t kSmallest = 256;
   static constexpr size_t kLargestPooled = size_t{8} << 20;
+  static constexpr size_t kLargestTouched = size_t{1} << 20;  // a larger one may be far from full
   static constexpr MemoryPart kThreadPart{.most_bytes = size_t{64} << 20, .one_in = 128};
   static constexpr MemoryPart kCommonPart{.most_bytes = size_t{256} << 20, .one_in = 32};
 
@@ -76,6 +80,14 @@ class Bytes::Pool {
   static Block* Allocate(size_t capacity) {
     void* memory = ::operator new(sizeof(Block) + capacity, std::align_val_t{kCacheLineBytes});
     return new (memory) Block{.references = 0, .capacity = capacity, .next_free = nullptr, .home = nullptr};
+  }
+  // A page that is first written by a socket's read is mapped under the lock on the whole address space. Each
+  // thread that grows its heap then waits for that, and holds up the others' reads in turn. A page that we
+  // touch takes no such lock, from Linux 6.4 on. The figures are in journal/first-bursts.md.
+  static void Touch(Block* block) {
+    constexpr size_t kSmallestPage = 4096;
+    auto* const data = reinterpret_cast<volatile char*>(block + 1);
+    for (size_t end = block->capacity; end > 0; end -= std::min(end, kSmallestPage)) data[end - 1] = 0;
   }
   static void Free(Block* block) { ::operator delete(block, std::align_val_t{kCacheLineBytes}); }
 

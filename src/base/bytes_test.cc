@@ -2,8 +2,11 @@
 
 #include <gtest/gtest.h>
 #include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <thread>
+#include <vector>
 
 #include "base/sanitizers.h"
 
@@ -19,6 +22,21 @@ TEST(BytesTest, IsPooledUnlessThatWouldHideOverrunsAndLateUsesFromAddressSanitiz
     EXPECT_TRUE(__asan_address_is_poisoned(released));
   } else {
     EXPECT_EQ(held.data(), released);
+  }
+}
+
+TEST(BytesTest, NoPageOfANewBlockIsLeftForASocketsReadToMap) {
+  if (kAddressSanitizer) GTEST_SKIP() << "nothing is pooled";
+  const auto page = static_cast<size_t>(getpagesize());
+  std::vector<Buffer> held(32);  // more than the heap has to spare
+  for (Buffer& buffer : held) {
+    buffer = Buffer(size_t{256} << 10);
+    for (size_t at = 0; at < buffer.size(); at += page) {
+      std::byte* const byte = buffer.data() + at;
+      unsigned char state = 0;
+      ASSERT_EQ(mincore(byte - (reinterpret_cast<uintptr_t>(byte) % page), page, &state), 0);
+      ASSERT_EQ(state & 1, 1) << at;
+    }
   }
 }
 
