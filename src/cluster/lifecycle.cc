@@ -40,6 +40,7 @@ std::string LastLine(const std::string& path) {
 
 // etcd listens before it joins. Until it has, it may yet exit, and it counts as erased.
 bool HasStarted(const LocalCluster& cluster, const LocalProcess& process) {
+  if (process.role == ProcessRole::kRouter) return IsListening(process.http_port);  // the last that it opens
   return IsListening(process.port) && (process.role != ProcessRole::kEtcd || HasEtcdData(cluster, process));
 }
 

@@ -6,7 +6,6 @@
 
 #include "base/clock.h"
 #include "base/status.h"
-#include "cluster/ports.h"
 #include "config/cluster_config.h"
 
 namespace sheaf {
@@ -28,8 +27,7 @@ Status CheckAllJoined(const LocalCluster& cluster, const std::vector<std::string
   for (const std::string& name : names) {
     SHEAF_ASSIGN(const LocalProcess process, cluster.Find(name));
     const bool joins = process.role == ProcessRole::kShard || process.role == ProcessRole::kRouter;
-    // The leader may still speak of the process before. The HTTP port is the last that a new one opens.
-    if (joins && !(up.contains(process.name) && IsListening(process.http_port))) {
+    if (joins && !up.contains(process.name)) {
       return Error(Code::kUnavailable, process.name, " has not joined: see ", cluster.LogPath(process.name));
     }
   }

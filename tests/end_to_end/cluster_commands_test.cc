@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "cluster/ports.h"
 #include "test_cluster.h"
 
 namespace sheaf {
@@ -72,6 +73,14 @@ TEST(ClusterCommandsTest, UpStartsOnlyWhatIsNotRunningAndDownStopsEvenPausedProc
   for (const LocalProcess& process : cluster->processes()) {
     EXPECT_EQ(cluster->Pid(process.name).has_value(), process.name == "shard-0-2") << process.name;
   }
+}
+
+TEST(ClusterCommandsTest, AStartedRouterHasOpenedAllItsPorts) {
+  TestCluster cluster({.shards = 1, .routers = 1, .insecure = true});
+  ASSERT_OK(cluster->Start({"shard-0-0", "router-0"}));
+  const LocalProcess router = *cluster->Find("router-0");
+  for (const uint16_t port : {router.http_port, router.extra_port, router.port})
+    EXPECT_TRUE(IsListening(port));
 }
 
 TEST(ClusterCommandsTest, MistakesAreNamed) {
