@@ -173,9 +173,11 @@ void Connection::SendLastWord(std::string_view why, Code code) {
 // Receiving
 
 void Connection::OnEvents(uint32_t events) {
-  if (!handshaking_ || handlers_.pacer == nullptr) return Serve(events);
+  if (!handshaking_ || handlers_.pacer == nullptr || (accepted_ && has_received_)) return Serve(events);
   handlers_.pacer->Add([self = shared_from_this(), events] {
     if (!self->socket_.valid()) return;
+    if (self->accepted_ && HasHungUp(self->socket_))
+      return self->FailUnless({Code::kUnavailable, "the caller has given up"});
     const Status attached = self->Attach();
     attached.ok() ? self->Serve(events) : self->FailUnless(attached);
   });

@@ -47,7 +47,8 @@ class Connection final : public EventLoop::Watcher,
     std::function<void(const Refusal&)> on_refusal;
     // Optional: given the dialler's purpose, the loop that is to serve the connection from then on.
     std::function<EventLoop*(uint16_t purpose)> choose_loop;
-    // Optional: runs the steps of the TLS handshake. Close the connection before destroying it.
+    // Optional: runs the steps of the TLS handshake, or the first if it was accepted. Close the connection
+    // before destroying it.
     HandshakePacer* pacer = nullptr;
     // Optional: covers a caller's unfinished frame and unread replies, unless it may publish or is a node. A
     // connection that would overdraw it is closed, and so is one that stalls while it is short.

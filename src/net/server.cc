@@ -12,6 +12,9 @@
 namespace sheaf {
 namespace {
 
+// Far more than it greets, so that a queue forms in the pacer and not in the kernel.
+constexpr size_t kAcceptsPerTurn = 16;
+
 Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
   const bool is_server = hello.role != Role::kClient;
   return {.name = is_server ? hello.name : connection.peer_holder(),
@@ -153,6 +156,7 @@ Server::~Server() {
   loop_.Call([&] {
     for (const auto& peer : peers_) by_loop[peer->loop].push_back(peer->connection);
     close_all(std::exchange(by_loop[&loop_], {}));
+    pacer_.reset();
   });
   for (const auto& entry : by_loop) entry.first->Call([&] { close_all(entry.second); });
   for (const auto& [type, route] : routes_) {
@@ -172,7 +176,9 @@ void Server::AllowUnfounded(std::initializer_list<uint16_t> types) {
 }
 
 Status Server::Listen(const std::string& address) {
-  SHEAF_ASSIGN(listener_, Listener::Open(loop_, address, [this](Fd socket) { OnAccept(std::move(socket)); }));
+  SHEAF_ASSIGN(
+      listener_,
+      Listener::Open(loop_, address, [this](Fd socket) { OnAccept(std::move(socket)); }, kAcceptsPerTurn));
   return {};
 }
 
@@ -198,6 +204,7 @@ void Server::OnAccept(Fd socket) {
                                             {Code::kPermissionDenied, refusal.why});
           },
       .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); },
+      .pacer = &*pacer_,
       .budget = budget_,
       .bulk_budget = bulk_budget_};
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));

@@ -3,11 +3,13 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/codec.h"
 #include "net/connection.h"
+#include "net/handshake_pacer.h"
 #include "net/lobby.h"
 
 namespace sheaf {
@@ -63,6 +65,9 @@ class Responder {
 // chosen by the purpose in its hello, a message type. So callers keep separate connections for separate kinds
 // of traffic, but may send any message on any of them. Those that have not yet said hello may hold a quarter
 // of the process's descriptors; beyond that, the oldest are closed.
+//
+// One handshake begins in each turn of the loop, the newest first: in a long queue, the oldest callers are
+// about to give up.
 class Server {
  public:
   // A message that any right allows is refused beyond this, so that decoding it costs little.
@@ -134,7 +139,8 @@ class Server {
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;
-  Lobby<Connection> lobby_;  // loop_ only
+  std::optional<HandshakePacer> pacer_{loop_};  // loop_ only
+  Lobby<Connection> lobby_;                     // loop_ only
 };
 
 }  // namespace sheaf

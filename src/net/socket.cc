@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netdb.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -115,6 +116,11 @@ bool IsBackingOff(const Fd& socket) {
   return getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 && info.tcpi_retransmits >= 2;
 }
 
+bool HasHungUp(const Fd& socket) {
+  pollfd asked{.fd = socket.get(), .events = POLLRDHUP};
+  return poll(&asked, 1, 0) == 1;
+}
+
 Duration LeastRoundTrip(const Fd& socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
@@ -147,8 +153,11 @@ Result<Fd> StartConnecting(const SocketAddress& address) {
 
 class Listener::Acceptor : public EventLoop::Watcher {
  public:
-  Acceptor(EventLoop& loop, Fd socket, AcceptHandler on_accept)
-      : loop_(loop), socket_(std::move(socket)), on_accept_(std::move(on_accept)) {}
+  Acceptor(EventLoop& loop, Fd socket, AcceptHandler on_accept, size_t most_per_turn)
+      : loop_(loop),
+        socket_(std::move(socket)),
+        on_accept_(std::move(on_accept)),
+        most_per_turn_(most_per_turn) {}
 
   int fd() const { return socket_.get(); }
 
@@ -159,23 +168,30 @@ class Listener::Acceptor : public EventLoop::Watcher {
   }
 
   void OnEvents(uint32_t /*events*/) override {
-    Fd accepted(accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (accepted.valid()) return on_accept_(std::move(accepted));
+    for (size_t taken = 0; taken < most_per_turn_; ++taken) {
+      Fd accepted(accept4(fd(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (!accepted.valid()) return RestIfShort();
+      on_accept_(std::move(accepted));
+    }
+  }
+
+ private:
+  void RestIfShort() {
     if (errno != EMFILE && errno != ENFILE && errno != ENOBUFS && errno != ENOMEM) return;
     LogWarning(ErrnoError("cannot accept a connection"));
     loop_.ChangeEvents(fd(), 0, *this);  // rather than spin until a descriptor is free
     resume_ = loop_.After(1s, [this] { loop_.ChangeEvents(fd(), EPOLLIN, *this); });
   }
 
- private:
   EventLoop& loop_;
   Fd socket_;
   AcceptHandler on_accept_;
+  const size_t most_per_turn_;
   EventLoop::Timer resume_;
 };
 
 Result<std::unique_ptr<Listener>> Listener::Open(EventLoop& loop, const std::string& address,
-                                                 AcceptHandler on_accept) {
+                                                 AcceptHandler on_accept, size_t most_per_turn) {
   SHEAF_ASSIGN(const SocketAddresses addresses, SocketAddress::Resolve(address));
   SocketAddress local = addresses.front();
   SHEAF_ASSIGN(Fd socket, NewSocket(local));
@@ -185,7 +201,7 @@ Result<std::unique_ptr<Listener>> Listener::Open(EventLoop& loop, const std::str
       getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local.storage), &local.size) != 0) {
     return ErrnoError(Cat("cannot listen on ", address));
   }
-  auto acceptor = std::make_shared<Acceptor>(loop, std::move(socket), std::move(on_accept));
+  auto acceptor = std::make_shared<Acceptor>(loop, std::move(socket), std::move(on_accept), most_per_turn);
   Status watched;
   loop.Call([&] { watched = loop.Watch(acceptor->fd(), EPOLLIN, acceptor); });
   SHEAF_TRY(watched);

@@ -46,6 +46,7 @@ Status SocketError();
 bool AllAcknowledged(const Fd& socket);
 // Whether TCP has timed out on the same packet twice or more. It then waits twice as long each time.
 bool IsBackingOff(const Fd& socket);
+bool HasHungUp(const Fd& socket);
 Duration LeastRoundTrip(const Fd& socket);
 
 // Of a socket that this side connected. All zero if the kernel does not say.
@@ -64,7 +65,7 @@ class Listener {
 
   // Port 0 picks a free one. `on_accept` runs on the loop. Any thread may open and destroy a listener.
   static Result<std::unique_ptr<Listener>> Open(EventLoop& loop, const std::string& address,
-                                                AcceptHandler on_accept);
+                                                AcceptHandler on_accept, size_t most_per_turn = 1);
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
   ~Listener();

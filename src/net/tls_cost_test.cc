@@ -1,5 +1,7 @@
-// What keeps TLS cheap for a quiet connection.
+// What keeps TLS cheap for a quiet connection, and in a crowd of new ones.
 #include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/socket.h>
 
 #include <future>
 
@@ -8,6 +10,7 @@
 #include "net/keyring.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
+#include "net/tls_stream.h"
 #include "pki/certificates.h"
 
 namespace sheaf {
@@ -40,6 +43,62 @@ TEST_F(TlsCostTest, AReplyIsFramedWhereItLies) {
   ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
   EXPECT_EQ(AsText(*BlockingRpc(security_).Call(server.address(), kFetch, {}, 60s)), rows);
   EXPECT_EQ(before_rows.get_future().get().payload_bytes, rows.size());
+}
+
+// Callers that have all sent their first flight before the server looks at any.
+class CrowdTest : public TlsCostTest {
+ protected:
+  static constexpr size_t kCallers = 48;
+
+  CrowdTest() { SHEAF_CHECK(server_.Listen("127.0.0.1:0").ok()); }
+
+  static bool Has(const Fd& caller, int16_t event, Duration patience) {
+    pollfd asked{.fd = caller.get(), .events = event};
+    return poll(&asked, 1, static_cast<int>(patience / 1ms)) == 1;
+  }
+  // On the loop.
+  void Gather() {
+    while (callers_.size() < kCallers) {
+      const Fd& caller = callers_.emplace_back(*StartConnecting(*SocketAddress::Parse(server_.address())));
+      const std::unique_ptr<TlsStream> tls =
+          *TlsStream::Start(security_.keys()->context.get(), /*is_server=*/false);
+      ASSERT_TRUE(tls->Handshake().ok() && Has(caller, POLLOUT, 60s));
+      const Bytes flight = tls->TakeOutput();
+      ASSERT_EQ(send(caller.get(), flight.data(), flight.size(), 0), flight.size());
+    }
+  }
+
+  std::vector<Fd> callers_;
+  EventLoop loop_{"test"};
+  Server server_{loop_, security_};
+};
+
+TEST_F(CrowdTest, ThoseWhoHaveGivenUpCostNoHandshake) {
+  loop_.Call([&] {
+    Gather();
+    for (const Fd& caller : callers_) shutdown(caller.get(), SHUT_WR);
+  });
+  const auto is_greeted = [](const Fd& caller) {
+    char byte = 0;
+    return Has(caller, POLLIN, 60s) && recv(caller.get(), &byte, 1, 0) == 1;
+  };
+  EXPECT_EQ(std::ranges::count_if(callers_, is_greeted), 0);
+}
+
+TEST_F(CrowdTest, TheNewestDoesNotWaitForTheRest) {
+  const auto is_greeted = [](const Fd& caller) { return Has(caller, POLLIN, 0s); };
+  std::promise<size_t> greeted_by_then;
+  const std::function<void()> look = [&] {
+    if (is_greeted(callers_.back()))
+      return greeted_by_then.set_value(std::ranges::count_if(callers_, is_greeted));
+    loop_.Post(look);
+  };
+  loop_.Call([&] {
+    Gather();
+    look();
+  });
+  EXPECT_LT(greeted_by_then.get_future().get(), kCallers / 2);
+  for (const Fd& caller : callers_) EXPECT_TRUE(Has(caller, POLLIN, 60s));
 }
 
 }  // namespace
