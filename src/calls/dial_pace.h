@@ -34,6 +34,7 @@ class DialPace {
     return dialled_at_ + (in_need ? std::max(std::min(gap, kLongestGapInNeed), delay_)
                                   : std::clamp(gap, rest_, kLongestGap));
   }
+  bool is_crowded() const { return delay_ > 0ns; }
 
  private:
   static constexpr Duration kQuick = 10ms;

@@ -114,10 +114,14 @@ void Links::DialInTurn(PeerId peer) {
 
 std::optional<PeerId> Links::NextInTurn() {
   const auto is_usable = [&](PeerId router) { return caller_.IsUsable(router, Now()); };
-  if (std::ranges::binary_search(wanted_.fallbacks, queue_.front()) &&
-      std::ranges::any_of(wanted_.some, is_usable))
-    return std::nullopt;
-  return queue_.front();
+  const bool can_wait = std::ranges::any_of(wanted_.some, is_usable)
+                            ? std::ranges::binary_search(wanted_.fallbacks, queue_.front())
+                            : AwaitsARouter() && pace_.is_crowded();
+  return can_wait ? std::nullopt : std::optional(queue_.front());
+}
+
+bool Links::AwaitsARouter() const {
+  return std::ranges::any_of(wanted_.some, [&](PeerId router) { return links_[router].is_greeting(); });
 }
 
 void Links::DialNext() {
@@ -130,9 +134,7 @@ void Links::DialNext() {
   // A dial that no machine has taken costs nobody anything, and must not hold up those to other zones.
   const size_t taken =
       std::ranges::count_if(ungreeted_, [&](PeerId peer) { return links_[peer].connection->is_taken(); });
-  const bool awaits_a_router =
-      std::ranges::any_of(wanted_.some, [&](PeerId router) { return links_[router].is_greeting(); });
-  Time due = pace_.NextAt(taken, /*in_need=*/needed && !awaits_a_router);
+  Time due = pace_.NextAt(taken, /*in_need=*/needed && !AwaitsARouter());
   if (const Time now = Now(); now >= due) {
     std::erase(queue_, *next);
     links_[*next].queued = false;

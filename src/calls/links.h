@@ -86,8 +86,7 @@ class Links final : private HedgedCaller::Transport {
     EventLoop::Timer timer;
     Status failure;  // the last since it was open; the first is in the log
 
-    // Its machine has taken the dial, and nothing yet shows that it is more than busy.
-    bool is_greeting() const { return connection && !ready && connection->is_taken() && !was_silent; }
+    bool is_greeting() const { return connection && !ready && connection->is_taken(); }
   };
 
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override;
@@ -101,6 +100,7 @@ class Links final : private HedgedCaller::Transport {
   void Prefetch(PeerId peer) const;
   void DialInTurn(PeerId peer);
   std::optional<PeerId> NextInTurn();
+  bool AwaitsARouter() const;
   void Dial(PeerId peer);
   void AwaitGreeting(PeerId peer, Time latest);
   void OnOpen(PeerId peer);

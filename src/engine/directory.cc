@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kPanelSize = 5;
 constexpr size_t kRouterPanelSize = 2;
-constexpr size_t kManySlowSources = 2 * kRouterPanelSize;  // all that a new client asks
 constexpr Duration kWideningInterval = 1s;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRouterPollInterval = 250ms;
@@ -276,7 +275,9 @@ void Directory::AskSeveral() {
   if (!is_bound() && (is_first_round || has_new_servers) && usual_source_ == Source::kRouter)
     AskSome(servers_.seeds, kRouterPanelSize);
   if (!in_trouble && !asking_.empty()) return;
-  if (is_bound() && !stand_in_.empty() && !asking_.contains(stand_in_)) return Ask(stand_in_);
+  if (is_bound() && !stand_in_.empty() &&
+      (!asking_.contains(stand_in_) || std::ranges::count(rpc_.SlowPeers(), stand_in_) > 0))
+    return Ask(stand_in_);
   const size_t further = TakeFurtherSources(since);
   AskSome(Candidates(true), further);
   if (in_trouble && (in_router_ || !view_ || TakeTurnAtControllers(since, is_first_round)))
@@ -286,7 +287,8 @@ void Directory::AskSeveral() {
 // Several servers that are only slow are most likely busy with other clients' handshakes. But they may be
 // paused.
 size_t Directory::TakeFurtherSources(Time unanswered_since) {
-  const bool is_crowded = !in_router_ && rpc_.CountSlowPeers() >= kManySlowSources;
+  const size_t first_asked = (view_ ? 1 : 2) * kRouterPanelSize;  // a new client asks seeds too
+  const bool is_crowded = !in_router_ && rpc_.SlowPeers().size() >= first_asked;
   if (is_crowded && Now() - kWideningInterval < std::max(unanswered_since, widened_at_)) return 0;
   widened_at_ = Now();
   return is_crowded ? 1 : kPanelSize;

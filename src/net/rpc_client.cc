@@ -65,9 +65,12 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     });
   }
 
-  size_t CountSlowPeers() const {
-    return std::ranges::count_if(
-        channels_, [](const auto& entry) { return entry.second->silent_since && IsOnlySlow(*entry.second); });
+  std::vector<std::string> SlowPeers() const {
+    std::vector<std::string> addresses;
+    for (const auto& [address, channel] : channels_) {
+      if (channel->silent_since && IsOnlySlow(*channel)) addresses.push_back(address);
+    }
+    return addresses;
   }
 
  private:
@@ -240,7 +243,7 @@ void RpcClient::CloseUnused() {
   loop_.Post([state = state_] { state->CloseUnusedSince(Now()); });
 }
 
-size_t RpcClient::CountSlowPeers() const { return state_->CountSlowPeers(); }
+std::vector<std::string> RpcClient::SlowPeers() const { return state_->SlowPeers(); }
 
 Result<Bytes> BlockingRpc::Call(const std::string& address, uint16_t type, Payload payload,
                                 Duration timeout) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/codec.h"
 #include "net/connection.h"
@@ -66,8 +67,8 @@ class RpcClient {
 
   // Any thread. Closes the connections that have no call in flight.
   void CloseUnused();
-  // On the loop. How many peers owe a reply although their machines have taken all that was sent.
-  size_t CountSlowPeers() const;
+  // On the loop. The peers that owe a reply although their machines have taken all that was sent.
+  std::vector<std::string> SlowPeers() const;
 
  private:
   class State;
