@@ -280,14 +280,16 @@ void Directory::AskSeveral() {
     return Ask(stand_in_);
   const size_t further = TakeFurtherSources(since);
   AskSome(Candidates(true), further);
-  if (in_trouble && (in_router_ || !view_ || TakeTurnAtControllers(since, is_first_round)))
-    AskSome(servers_.controllers, view_ ? kPanelSize : further);
+  if (in_trouble && (in_router_ || (!view_ && further == kPanelSize) ||
+                     TakeTurnAtControllers(since, is_first_round && further == kPanelSize)))
+    AskSome(servers_.controllers, kPanelSize);
 }
 
 // Several servers that are only slow are most likely busy with other clients' handshakes. But they may be
 // paused.
 size_t Directory::TakeFurtherSources(Time unanswered_since) {
-  const size_t first_asked = (view_ ? 1 : 2) * kRouterPanelSize;  // a new client asks seeds too
+  const size_t first_asked =
+      (view_ || !first_views_.empty() ? 1 : 2) * kRouterPanelSize;  // a new client asks seeds too
   const bool is_crowded = !in_router_ && rpc_.SlowPeers().size() >= first_asked;
   if (is_crowded && Now() - kWideningInterval < std::max(unanswered_since, widened_at_)) return 0;
   widened_at_ = Now();
@@ -424,16 +426,29 @@ void Directory::AwaitFirstViews() {
   first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
 }
 
+// Before asking each of many seeds, which may be slow because thousands of clients are starting.
+bool Directory::WaitsForASlowSeed() {
+  const std::vector<std::string> slow = rpc_.SlowPeers();
+  if (servers_.seeds.size() <= kPanelSize || std::ranges::find_first_of(slow, servers_.seeds) == slow.end())
+    return false;
+  if (slow_seed_by_ == kNever) {
+    slow_seed_by_ = Now() + kCallTimeout;
+    AskSome(servers_.seeds, kRouterPanelSize);  // in case it is paused
+  }
+  return Now() < slow_seed_by_;
+}
+
 void Directory::DecideFirstViews() {
   loop_->Cancel(first_views_timer_);
   if (first_views_.RestsOnOneNode() && !security_.identity().founded()) {
     if (second_opinion_by_ == kNever) {
+      if (WaitsForASlowSeed()) return AwaitFirstViews();
       second_opinion_by_ = Now() + kWaitForSecondOpinion;
       AskSeeds();
     }
     if (!asking_.empty() && Now() < second_opinion_by_) return AwaitFirstViews();
   }
-  second_opinion_by_ = kNever;
+  second_opinion_by_ = slow_seed_by_ = kNever;
   Result<View> view = first_views_.Decide();
   const Status status = view.status();
   if (status.ok()) {

@@ -120,6 +120,7 @@ class Directory final : public ViewSource {
   void Remember(const std::string& address, Time asked_at, bool answered, bool is_outranked);
   Status Consider(const std::string& address, View view);
   void AwaitFirstViews();
+  bool WaitsForASlowSeed();
   void DecideFirstViews();
   void Adopt(View view);
   void Show(View view);
@@ -163,6 +164,7 @@ class Directory final : public ViewSource {
   FirstViews first_views_;
   std::shared_ptr<const EncodedView> encoded_view_;  // view_, once it is bound
   EventLoop::Timer first_views_timer_;
+  Time slow_seed_by_ = kNever;
   Time second_opinion_by_ = kNever;  // once it has asked the seeds
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;

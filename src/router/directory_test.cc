@@ -125,6 +125,35 @@ TEST_F(DirectoryTest, ANewReaderWhoseSourcesAreAllSlowAsksOneMoreASecond) {
   directory_.reset();
 }
 
+// Only the first seed that is dialled answers. A slow machine only raises the bound.
+TEST_F(DirectoryTest, ANewReaderWaitsForASlowSeedBeforeItAsksAllForASecondOpinion) {
+  EventLoop servers("servers");
+  std::vector<Fd> ungreeted;
+  std::atomic<int> dials = 0;
+  const auto answer = [this](Connection& connection, const Frame& frame) {
+    connection.Send(kGetView, frame.header.call,
+                    Encode(GetViewReply{.view = ViewOf(kDefaultModelName, kDefaultModel, 1, 1)}));
+  };
+  std::vector<std::unique_ptr<Listener>> listeners;
+  ClusterConfig config;
+  for (int i = 0; i < 60; ++i) {
+    listeners.push_back(*Listener::Open(servers, "127.0.0.1:0", [&, i](Fd socket) {
+      if (i < 2 || dials++ > 0) return ungreeted.push_back(std::move(socket));
+      std::ignore = Connection::Accept(servers, std::move(socket), Security::Insecure({.role = Role::kShard}),
+                                       {.on_frame = answer});
+    }));
+    (i < 2 ? config.routers : config.seeds).push_back(listeners.back()->address());
+  }
+  const Time began = Now();
+  Start(config);
+  std::ignore = directory_->Sync(900ms);
+  const int made = dials;
+  EXPECT_LE(made, 20 + (40 * ((Now() - began) / 2s)));
+  EXPECT_TRUE(directory_->Sync(60s).ok());
+  EXPECT_TRUE(Eventually([&] { return dials >= 58; }));
+  directory_.reset();
+}
+
 TEST_F(DirectoryTest, OneNodeStandsInForDeadRouters) {
   std::vector<FakeNode> nodes(150);
   View view{.cluster = kOld, .published = 1, .released = 1};
