@@ -1,6 +1,6 @@
 # One beat for routers and nodes
 
-2027-01-09. **Not in the product yet.** The switches, the tool that fits their effects and the candidate are in `experiments/servers-cost`.
+2027-01-09. **Only the first change below is in the product:** routers call the same replica of a sparse shard. The switches, the tool that fits their effects and the candidate are in `experiments/servers-cost`.
 
 ## The problem
 
@@ -38,6 +38,11 @@ of 22 to 34 us and showed only that having no rest costs 59. With no cores set a
 
 `beat.patch` has the two bold rows in finished form. **It fails two cases of `read_targets`:** small lookups behind large ones, and `gusty` with lost packets.
 The causes were not traced, and the patch was not timed. We suspect the longer rest for the first, so the routers' half should be tried alone.
+
+Tried alone, the routers' beat still failed `gusty` with lost packets, with 12 misses where 8 are allowed. All 12 were one ranker's, whose connections to all three routers had lost a packet
+within 70 ms. The model then stalls each for a whole retransmission timeout, which real TCP would cut short at the next message. So the beat only moves the dice: over 40 seeds 0.0085% of lookups
+missed with it, and 0.0088% without, and one of those seeds fails without it. We left the test alone and left the beat out, since it adds only 25 us, give or take 13, to the first change's gain.
+**The weakness stays.** Dialling again after so short a silence would cure it, but is how [a storm](connection-storms.md) feeds itself.
 
 `SCHED_BATCH` and fewer lanes help only nodes that share processors, and fewer lanes would leave machines idle. A cycle of 4 ms leaves little time for a hedge.
 

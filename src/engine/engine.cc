@@ -4,7 +4,6 @@
 #include <system_error>
 #include <thread>
 
-#include "base/beat.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/reserve.h"
@@ -37,7 +36,7 @@ Engine::Engine(EngineOptions options)
           .calls = Counter(&GetCounter("sheaf_engine_calls_total", "Calls made, not counting hedges.")),
           .hedges = Counter(&GetCounter("sheaf_engine_hedges_total", "Hedges of those calls."))},
       route_maker_(options_.router_name, options_.cluster.routers, RandomSeed()),
-      queue_(options_.threads, WallClockPhase()) {}
+      queue_(options_.threads) {}
 
 Result<std::unique_ptr<EventLoop>> Engine::StartLoop(const std::string& name) const {
   SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start(name));

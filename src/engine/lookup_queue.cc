@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/beat.h"
 #include "base/memory_ledger.h"
 
 namespace sheaf {
@@ -38,8 +37,7 @@ Time ShedAt(const PendingLookup& lookup) {
 
 }  // namespace
 
-LookupQueue::LookupQueue(size_t threads, Duration phase)
-    : thread_bytes_(threads), limit_(kMostThreadBytes * threads), phase_(phase) {}
+LookupQueue::LookupQueue(size_t threads) : thread_bytes_(threads), limit_(kMostThreadBytes * threads) {}
 
 void LookupQueue::Add(PendingLookup lookup, size_t row_bytes) {
   lookup.admitted_bytes = std::min(
@@ -73,7 +71,7 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
       decisions.is_blocked = !waiting_.empty();
       break;
     }
-    const Time leave_by = std::min(leave_by_, EndOfCycle());
+    const Time leave_by = std::min(leave_by_, last_departure_ + Cycle());
     if (waiting_bytes_ < kFullBatchBytes && now < leave_by) {
       decisions.decide_again_at = leave_by;
       break;
@@ -85,13 +83,10 @@ LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_t
   return decisions;
 }
 
-Time LookupQueue::EndOfCycle() const {
-  const Duration patience = patience_ / std::ssize(waiting_);
-  const Duration least = bytes_in_flight_ > 0 ? kWindow : 0ns;
-  if (last_batch_size_ < kLookupsWorthWaitingFor) return last_departure_ + std::max(patience, least);
+Duration LookupQueue::Cycle() const {
   // A lookup comes half-way through a cycle, on average.
-  const Duration cycle = std::max(2 * patience, least);
-  return cycle > kWindow ? NextBeat(last_departure_, cycle, phase_) : last_departure_ + cycle;
+  const int factor = last_batch_size_ >= kLookupsWorthWaitingFor ? 2 : 1;
+  return std::max(factor * patience_ / std::ssize(waiting_), bytes_in_flight_ > 0 ? kWindow : 0ns);
 }
 
 std::optional<size_t> LookupQueue::ChooseThread(std::optional<size_t> own_thread) const {

@@ -12,11 +12,10 @@
 namespace sheaf {
 
 // 1. A batch leaves when it is full, or one cycle after the last one left. The cycle is as long as its
-//    lookups say that they would gladly wait, or about twice that while batches gather several. It then ends
-//    on a beat, so that all routers' calls reach a node together. The lookups' mean counts, so a hurried one
-//    does not undo the merging for all. While others are in flight it is at least a short window. No lookup
-//    waits for company for over a fifth of its time. With one queue for all threads, a batch fills as many
-//    times faster as there are threads.
+//    lookups say that they would gladly wait, or twice that while batches gather several. Their mean counts,
+//    so a hurried one does not undo the merging for all. While others are in flight it is at least a short
+//    window. No lookup waits for company for over a fifth of its time. With one queue for all threads, a
+//    batch fills as many times faster as there are threads.
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
 //    with each lookup that uses nearly all its time, and grows with each that does not.
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
@@ -33,8 +32,7 @@ class LookupQueue {
     bool is_blocked = false;  // lookups wait because of the limit
   };
 
-  // `phase` is that of its beats.
-  explicit LookupQueue(size_t threads, Duration phase = {});
+  explicit LookupQueue(size_t threads);
 
   // `row_bytes` are those of its answer, or 0 if its version is not known yet.
   void Add(PendingLookup lookup, size_t row_bytes);
@@ -58,7 +56,7 @@ class LookupQueue {
     uint64_t turn;  // the bytes that its caller will have been served by then
   };
 
-  Time EndOfCycle() const;
+  Duration Cycle() const;
   std::optional<size_t> ChooseThread(std::optional<size_t> own_thread) const;
   Dispatch TakeBatch(size_t thread);
   void Shed(Time now, std::vector<PendingLookup>& refused);
@@ -76,7 +74,6 @@ class LookupQueue {
   std::vector<size_t> thread_bytes_;  // in flight
   size_t bytes_in_flight_ = 0;
   size_t limit_;  // for all threads
-  Duration phase_;
 };
 
 }  // namespace sheaf
