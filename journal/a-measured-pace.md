@@ -33,7 +33,7 @@ Zen 5 wants as many in flight as it can get. In an earlier, void round, asking f
 
 ## The choice
 
-No fixed pace is good: each is at least 30% behind the best in some column. A table of processors would miss the effect of the workload, and the next processor.
+No fixed pace is good: each is over a quarter behind the best in some column. A table of processors would miss the effect of the workload, and the next processor.
 So each thread tries four paces on one call in 32, and keeps the one with the lowest median. Fetching the reply ahead never paid, and is gone.
 
 `81135bca` and the same with this change took turns on Zen 3, at 60 x 3, on new data. No run was void.
@@ -50,4 +50,4 @@ The finished form was not compared on Zen 5. A thread that serves models of very
 ## Wrong guesses
 
 - We had tried bursts of 32, found them slower, and concluded that 16 was right. Nobody tried fewer on Zen 3.
-- We thought that a call's size decides between bursts and an even pace. The old rule picked the worse of the two in six of these eight columns.
+- We thought that a call's size decides between bursts and an even pace. The old rule picked the worse of the two in five of these eight columns.

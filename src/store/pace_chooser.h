@@ -1,5 +1,5 @@
 // Finds the pace at which a gather should ask memory for rows. The best one for one processor, row size and
-// share of cold rows takes up to half as long again on the next: see journal/a-measured-pace.md.
+// share of cold rows can take half as long again on the next: see journal/a-measured-pace.md.
 #pragma once
 
 #include <algorithm>
