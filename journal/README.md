@@ -85,6 +85,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/shard/model_room.h` | Stands |
 | [ready-for-the-next](ready-for-the-next.md) | 2027-01-08 | A process is ready once its peers reach it, and it has all that they can give it. | `src/shard/catch_up.h`, `src/protocol/reachability.h` | Stands |
 | [one-name-many-servers](one-name-many-servers.md) | 2027-01-09 | A configured name with several addresses is several servers. | `src/net/resolver.h` | Stands |
+| [full-sized-checks](full-sized-checks.md) | 2027-01-09 | The calls that check an address fill a packet, each way. | `src/control/reach.h` | Stands |
 | [checking-memory](checking-memory.md) | 2027-01-07 | Parity guards a node's rows and index, and a checksum each cached row. | `src/store` | Stands for the index |
 | [a-crc-for-each-row](a-crc-for-each-row.md) | 2027-01-08 | A row in memory has a CRC, in place of its parity bit. | `src/store/slot.h` | Stands |
 | [paged-layout](paged-layout.md) | 2027-01-07 | Versions share rows and index pages. | `src/store` | Stands, with [a smaller index](a-small-index.md) |
@@ -99,6 +100,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [cost-of-a-publish](cost-of-a-publish.md) | 2027-01-05 | Uploaded rows go straight to their slots. | `src/store/staged_table.h` | Stands |
 | [shard-node-threads](shard-node-threads.md) | 2027-01-05 | The agent never touches rows or the disk. | `src/shard/node_host.h` | Stands, with [other priorities](loading-priority.md) |
 | [loading-priority](loading-priority.md) | 2027-01-05 | Loading gets a small, guaranteed share of a busy core. | `src/shard/shard_server.h` | Its last section stands |
+| [cpu-quotas](cpu-quotas.md) | 2027-01-09 | Background work rests before it spends a CPU quota. | `src/base/cpu_pace.h` | Stands |
 | [index-layout](index-layout.md) | 2027-01-05 | A table was one array under a perfect hash. | Gone | Replaced by [pages](paged-layout.md) |
 | [gather-limits](gather-limits.md) | 2027-01-05 | The gather is a rolling pipeline of prefetches. | `src/store/gather.h` | Measured on [the old layout](index-layout.md) |
 | [store-memory](store-memory.md) | 2027-01-05 | Folds kept memory level. | Gone | Replaced by [pages](paged-layout.md) |
