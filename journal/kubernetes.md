@@ -45,4 +45,4 @@ The first rollout hung after one zone: `kubectl delete` was still waiting three 
 540 nodes were reserved and restarted by zone only against the leader's logic, with fake nodes.
 
 On eight shared cores, with names cached for 3 s, the whole test took 235 s and none of 49,869 lookups failed. Upgrading every role took 62 s, and 184 s with names cached for 30 s. Each is one run.
-Through `make test-kubernetes`, on 32 cores under a load of over 100, its steps took 222 s and none of 47,228 lookups failed.
+Through `make test-kubernetes`, on 32 cores under a load of over 100, its steps took 222 s and none of 47,228 lookups failed. A second run took 254 s, and none of 56,750 failed.
