@@ -27,6 +27,7 @@ constexpr size_t kTablesTriedWide = 16;  // see Fillings
 // With no sample, a request is taken to have so many IDs, in equal parts from every table.
 constexpr uint64_t kGuessedIds = 4096;
 constexpr double kWorthwhileShareAmongGuesses = 0.95;
+constexpr double kLeastGainOfRefill = 0.05;
 
 // The sums over a set of tables.
 struct Weight {
@@ -181,16 +182,26 @@ class Planner {
     const auto laned_count = std::ranges::count(tables, true, &TableEntry::laned);
     if ((current.lanes > 1 && laned_count == 0) || (current.split() && laned_count == std::ssize(tables)))
       return false;
-    Weight laned;
-    for (size_t table = 0; table < tables.size(); ++table) {
-      if (tables[table].laned) laned = laned + weights_[table];
-    }
-    const PlanEstimate estimate = Estimate(current, laned, all_);
+    const PlanEstimate estimate = Estimate(current, LanedAmong(tables), all_);
     if (estimate.largest_shard_ratio > options_.memory_factor) return false;
     const double busiest =
         std::max(options_.busiest_shard_ratio, rival.estimate.busiest_shard_ratio * kRoomForDrift);
     return !sampled_ || (estimate.busiest_shard_ratio <= busiest && !Pays(rival.estimate, estimate) &&
                          !Pays(WithUnmergedCalls(rival.estimate), WithUnmergedCalls(estimate)));
+  }
+
+  // The same lanes with other tables in them, if that pays. It need pay less than a new plan, since every
+  // reader keeps its connections.
+  std::optional<Choice> Refill(Plan current, const std::vector<TableEntry>& tables) const {
+    if (!sampled_ || !current.split()) return std::nullopt;
+    const std::optional<Choice> refilled = FirstThatFits(current, Fillings(current));
+    if (!refilled || !IsWithinLimits(refilled->estimate)) return std::nullopt;
+    // Not the difference of the costs, which jumps with noise where direct calls only just pay.
+    const double spared_bytes =
+        Fill(current, refilled->kept_wide).routed_bytes() - LanedAmong(tables).routed_bytes();
+    const bool pays =
+        spared_bytes / kBytesWorthACall >= kLeastGainOfRefill * (refilled->estimate.cost + kRestOfARequest);
+    return pays ? refilled : std::nullopt;
   }
 
   // Lanes tables in order of merit, skipping `kept_wide` and those that a lane has no room for, and marks
@@ -245,19 +256,33 @@ class Planner {
         const bool takes_new_tables =
             std::max(width, plan.wide_shards) * options_.memory_factor * kOverrunByNewTable >= shards;
         if (!takes_new_tables || (options_.lanes != 0 && options_.lanes != lanes)) continue;
-        const auto fitting = std::ranges::find_if(fillings, [&](const Filling& each) {
-          return each.laned.rows > 0 &&
-                 Fits(SizeRatio(AsEveryShard(plan, each.laned, all_ - each.laned).second, all_));
-        });
-        if (fitting != fillings.end())
-          choices.push_back({plan, Estimate(plan, fitting->laned, all_), fitting->kept_wide});
+        if (const std::optional<Choice> choice = FirstThatFits(plan, fillings)) choices.push_back(*choice);
       }
     }
-    std::erase_if(choices, [&](const Choice& choice) {
-      return !Fits(choice.estimate.largest_shard_ratio) ||
-             choice.estimate.busiest_shard_ratio * kRoomForDrift > options_.busiest_shard_ratio;
-    });
+    std::erase_if(choices, [&](const Choice& choice) { return !IsWithinLimits(choice.estimate); });
     return choices;
+  }
+
+  std::optional<Choice> FirstThatFits(Plan split, const std::vector<Filling>& fillings) const {
+    const auto fitting = std::ranges::find_if(fillings, [&](const Filling& each) {
+      return each.laned.rows > 0 &&
+             Fits(SizeRatio(AsEveryShard(split, each.laned, all_ - each.laned).second, all_));
+    });
+    if (fitting == fillings.end()) return std::nullopt;
+    return Choice{split, Estimate(split, fitting->laned, all_), fitting->kept_wide};
+  }
+
+  bool IsWithinLimits(const PlanEstimate& estimate) const {
+    return Fits(estimate.largest_shard_ratio) &&
+           estimate.busiest_shard_ratio * kRoomForDrift <= options_.busiest_shard_ratio;
+  }
+
+  Weight LanedAmong(const std::vector<TableEntry>& tables) const {
+    Weight laned;
+    for (size_t table = 0; table < tables.size(); ++table) {
+      if (tables[table].laned) laned = laned + weights_[table];
+    }
+    return laned;
   }
 
   bool Pays(const PlanEstimate& change, const PlanEstimate& from) const {
@@ -313,12 +338,15 @@ Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Tra
     return Error(Code::kInvalidArgument, "the memory factor must be at least 1, not ", options.memory_factor);
   }
   const Planner planner(tables, traffic, options);
-  const Choice choice = planner.Choose();
-  const bool keeps = current && planner.Keeps(*current, tables, choice);
-  Plan plan = keeps ? *current : choice.plan;
-  if (!keeps) {
+  std::optional<Choice> choice = planner.Choose();
+  Plan plan = choice->plan;
+  if (current && planner.Keeps(*current, tables, *choice)) {
+    plan = *current;
+    choice = planner.Refill(plan, tables);
+  }
+  if (choice) {
     for (TableEntry& table : tables) table.laned = false;
-    planner.Fill(plan, choice.kept_wide, &tables);
+    planner.Fill(plan, choice->kept_wide, &tables);
     if (traffic.requests == 0 && options.lanes == 0) plan = PlanFromShapes(tables, options);
   }
   const PlanEstimate estimate = EstimatePlacement(plan, tables, traffic);

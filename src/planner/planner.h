@@ -60,7 +60,7 @@ struct PlannedPlacement {
 //
 // `current` is the plan in use, to which the tables' `laned` belongs. It stays if it has the shards and lanes
 // asked for, is within the limits, and is not beaten by a worthwhile amount. A new plan keeps clear of the
-// limits, so noise in the sample does not undo it.
+// limits, so noise in the sample does not undo it. A split plan that stays may get other tables in its lanes.
 //
 // Fails only for invalid options.
 Result<PlannedPlacement> PlanPlacement(std::vector<TableEntry> tables, const Traffic& traffic,

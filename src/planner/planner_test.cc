@@ -114,6 +114,17 @@ TEST(PlannerTest, AGuessThatHasRoutersCallEveryShardForLargeRequestsGivesWay) {
             (Plan{60, 2, 2}));
 }
 
+TEST(PlannerTest, LanesThatStayTakeATableThatIsReadFarMoreThanOneOfTheirs) {
+  Workload workload = Flat();
+  const PlannedPlacement first = workload.Planned({.shards = 60});
+  ASSERT_FALSE(first.tables.back().laned);
+  workload.traffic.ids[first.tables.back().name] = 400;
+  const PlannedPlacement second = *PlanPlacement(first.tables, workload.traffic, {.shards = 60}, first.plan);
+  EXPECT_EQ(second.plan, first.plan);
+  EXPECT_TRUE(second.tables.back().laned);
+  EXPECT_LT(second.estimate.largest_shard_ratio, 2);
+}
+
 TEST(PlannerTest, APlanSurvivesNoiseInTheSampleButNotOtherTraffic) {
   Random random(1);
   for (const Workload& workload : {Kestrel(), Flat()}) {
