@@ -70,6 +70,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [dealing-seats](dealing-seats.md) | 2027-01-08 | All open seats are dealt together, by a minimum-cost flow. | `src/control/deal.h` | Stands |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
 | [ending-the-waiting](ending-the-waiting.md) | 2027-01-08 | What the changes to the read path gain together, and shorter bursts in the gather. | `src/store/gather.cc`, `bench/perf.py` | Stands |
+| [first-bursts](first-bursts.md) | 2027-01-09 | New buffers are touched before a socket is read into them, and a rebalance corrects a guessed plan. | `src/base/bytes.cc`, `src/planner` | Stands |
 | [every-shape](every-shape.md) | 2027-01-08 | Cores are split by measured load, and repeats within a lookup make no ID hot. | `bench/shape.h`, `src/planner`, `src/engine/hot_list_keeper.h` | Stands |
 | [cheaper-calls-by-plan](cheaper-calls-by-plan.md) | 2027-01-07 | Quiet clients gather on one replica, and the first plan may have lanes. | `src/engine/replica_gathering.h`, `src/planner` | Stands |
 | [lanes-against-plain-hashing](lanes-against-plain-hashing.md) | 2027-01-05 | Lanes pay, though routers merge calls. | `src/planner` | Stands; its threshold does not |
