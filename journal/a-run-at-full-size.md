@@ -1,7 +1,7 @@
 # A run at full size
 
-2027-01-07. Code: `bench/machines`, `src/writer/shard_upload.h`. [The manual](../docs/reference/scaling.md) has the figures, and
-`bench/results/2027-01-07-machines-*.txt` every report.
+2027-01-07. Code: `bench/machines`, `src/writer/shard_upload.h`. The figures are [below](#the-figures), and
+`bench/results/2027-01-07-machines-*.txt` has every report.
 
 ## Fitting it on the machines
 
@@ -100,3 +100,80 @@ there the bare network was worse than beside the run that had 91.7%, and clients
 Its host took 28% of its time in the last bare probe, where one ranker had 44% on time and the other eleven over 96%. So we blame that host, but we did not record stolen time by the second.
 
 The probes of 4 s before each rebalance had 96.9%, 98.5%, 98.5% and 97.0% on time, with 43, 0, 0 and 42 refusals. Small deltas again took 3.1 to 3.4 s to publish. We did not repeat the runs at 25 ms.
+
+## The figures
+
+These are AMD EPYC virtual machines on shared hosts, in three zones, and they can differ in speed by a factor of two. Their traffic goes through
+tunnels in user space, with an MTU of 60,000 and a round trip of 2 ms or more. That is far slower than a data centre's network, and it stalls every 2 s.
+
+Every run has TLS and default clients, at 100 requests/s each. Each row is one run. Every answer was checked, and none was wrong.
+[The driver](../bench/README.md#separate-machines) repeats them, and `bench/results` has the reports.
+
+### Full size
+
+All 2.4 billion rows of `kestrel`, at 256 B, ran as 180 x 3 on 212 machines at `2fe122c`, with the upload rule of `2a7b1b0`. Each of 180 machines had 6 or 7 cores and three nodes.
+The plan had [3 lanes of 30 shards](../docs/reference/placement.md), and 90 wide ones, whose machines also ran the 90 writers. The deadline was 100 ms, since an answer has 1 MB.
+
+| | |
+|---|---|
+| The full publish | 243 s, for 3 TB. Two slow machines were left behind, and caught up within 5 minutes. |
+| A delta of 5% reaches every ranker | In 16 to 18 s, of which 10 s is the upload |
+| A rollback does | In 2.3 s |
+| On time through three deltas and the rollback, at 1,200 requests/s | **79%**: 29% during the uploads, and 99.9% outside them |
+| A destroyed machine, at 2,400 requests/s | 99.97% on time; p50 15 ms and p99 58 ms. Three copies again after 287 s, of which 60 s is `replace_after_s`. |
+| Memory after the deltas | 3.6 TB: typically 7.5 GB on a laned node, and 5.8 GB on a wide one. A router has 0.3 GB. |
+
+The rebuild, the rebalance and the benchmark's pauses were not run at this size. [The journal](a-run-at-full-size.md) says what broke.
+
+### The stand-in
+
+`kestrel` at `--scale 0.1` ran as 60 x 3 on 79 machines, or 91 above 1,200 requests/s. Sixty had 2 cores and three nodes each. A *full run* has all of
+[the benchmark's trouble](../docs/reference/benchmark.md#the-standard-workloads), and a *probe* of 6 s only the pauses. Except in the first run, the machines were those of 108 that lost least time to their hosts.
+The *bare network* is `experiments/bare-network`, which sends the same messages over plain TCP with no trouble, just before or after.
+
+These are full runs at `f37b9fc`, at 12 ms and 1,200 requests/s. **All three failed the gate.**
+
+| On time | Refused by the client | Other misses | p50, ms | Bare: on time, before and after |
+|---|---|---|---|---|
+| 92.9% | 0.54% | 6.5% | 6.9 | 89.9%; 95.1% |
+| 97.1% | 0.74% | 2.2% | 5.7 | 99.0%; 99.0% |
+| 98.8% | 0.05% | 1.1% | 5.7 | 99.1%; 94.3% |
+
+That is 0.9, 2.9 and 0.4 times the bare network's mean misses, where the aim is 1.5. The last is 1.3 against the better of its two. Clients still [hold back](../docs/internals/read-policy.md#overload) a few
+lookups while the servers are idle; [the journal](a-run-at-full-size.md#after-the-mend) has the details. On such a network, **allow a deadline of about four times the median latency**.
+
+These ran at `fa86fe0`, with a deadline of 25 ms:
+
+| Requests/s | Run | Gate | On time | p50, ms |
+|---|---|---|---|---|
+| **2,400** | Full | Passed | 99.88% | 7.1 |
+| 4,800 | Probe | Failed | 98.0% | 8.8 |
+| 9,600 | Probe | Failed | 87.8% | 12.1 |
+
+At 25 ms and 1,440 requests/s, a machine was cut off, and then its zone's servers, without the leader. The worst 2 s of the second cut had 99.4% on time, and both probes passed. Each ended 3.6 s after its cut.
+
+Four times the machines, 2,500 rankers, lost packets, a lasting loss of a zone and the promises on separate machines were measured [only at `d8e12f5`](scaling-at-d8e12f5.md), which had another read path.
+
+## Sizing for 250,000 requests/s
+
+**This is an extrapolation, 100 times beyond the rate of the full-size run.** It counts CPU, memory and bytes, and does not show that such a cluster would pass the gate.
+[`sheaf plan`](../docs/operate/operations.md#size-a-cluster) gives the memory and bytes for your own tables.
+
+Take the full-size cluster. A request makes 30 calls to its lane, and one to a router, which makes 16. The model has 0.8 ms for a request's rows, 0.06 ms for a call to a node,
+and 0.035 ms for a request or a call in a router. Those are [fitted](mixed-path-on-separate-machines.md#the-highest-rate) to the stand-in at 12,000 requests/s. It counts no cache and no merging.
+
+| CPU | Model, ms a request | Full-size run at 2,400 requests/s, less idle work | Busy cores at 250,000, by each |
+|---|---|---|---|
+| Laned nodes | 2.6 | 5.1 | 650 to 1,300 |
+| Wide nodes | 1.0 | 2.4 | 250 to 600 |
+| Routers | 0.6 | 0.86 | 150 to 215 |
+
+**The run cost 1.4 to 2.4 times the model.** Its nodes were nearly idle, and calls get cheaper as the rate grows, so we expect the truth to lie between. These machines take the higher figure, and are
+at most 60% busy with one zone of three lost.
+
+| | Machines | Traffic and memory of each |
+|---|---|---|
+| Laned nodes | 90 with 36 cores, and three nodes at `threads = 11` | 23 Gbit/s, or 35 with a zone lost. 22 GB with deltas, as measured. Allow 64 GB of memory and 90 GB of disk, for a rebuild. |
+| Wide nodes | 90 with 18 cores, and three nodes at `threads = 5` | 17 GB with deltas, as measured. Allow 50 GB of memory and 70 GB of disk. |
+| Routers | 68 with 8 cores, or fewer as they merge more | 1.3 GB/s each way, among them all |
+| Rankers | 2,500 | 0.8 Gbit/s, 0.2 cores, and connections to 90 nodes |

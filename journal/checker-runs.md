@@ -48,7 +48,7 @@ All were of format 1, before the checker had its [disasters](checking-recovery.m
 **No run broke a promise or any other rule.** The first two columns are the commands of `make check`, with 12 minutes of
 faults in place of its hour. The third is `make check-hosts`. Those three shared 24 cores of an AMD EPYC virtual machine.
 
-| | Faults | Live operations | [Emulated hosts](../docs/reference/scaling.md#faults-on-emulated-hosts) | [11 machines](scaling-at-d8e12f5.md#the-promises-on-separate-machines) |
+| | Faults | Live operations | [Emulated hosts](../tests/checker/README.md#faults-on-emulated-hosts) | [11 machines](scaling-at-d8e12f5.md#the-promises-on-separate-machines) |
 |---|---|---|---|---|
 | Commit | `5bcb459` | `5bcb459` | `5bcb459` | `0aefe36` |
 | Length | 12 minutes | All 27 operations | 3 minutes | 21 minutes |

@@ -10,7 +10,7 @@ Sheaf has run as 180 shards x 3 replicas on 223 virtual machines, on 37, and on 
 
 | Target | Separate machines, 100 ms | One machine, 12 ms |
 |---|---|---|
-| The promises hold through cuts, loss, skew, a destroyed machine and a power cut of all servers | [Met](#the-promises-on-separate-machines) | [Met](../docs/reference/scaling.md#faults-on-emulated-hosts) |
+| The promises hold through cuts, loss, skew, a destroyed machine and a power cut of all servers | [Met](#the-promises-on-separate-machines) | [Met](../tests/checker/README.md#faults-on-emulated-hosts) |
 | `kestrel` on 180 x 3: fan-out at most 60, busiest shard at most 1.5 x the mean, none above twice its share | [Met](#180-x-3): 59.2, 1.09 and 1.93 | Met: 59.0, 1.02 and 1.91 |
 | `flat` on 180 x 3: the same three figures | [152, 1.05 and 1.96](#180-x-3) | [180, 1.04 and 1.03](#180-x-3-on-one-machine) |
 | 180 x 3 passes the gate with quiet rankers, TLS and trouble | [At 3,000 requests/s](#180-x-3). At low rates it passes at 50 ms, or 25 ms direct. **Missed** at 12 ms. | [At 1,500 requests/s](#180-x-3-on-one-machine) |
@@ -241,7 +241,7 @@ share. These are counts from 1,645 requests at scale 0.1, at `2c551fd`, at 200 r
 
 ### Lost, lossy and slow hosts
 
-30 x 3 at scale 0.1, on nine [emulated hosts](../docs/reference/scaling.md#faults-on-emulated-hosts) and three routers, with an MTU of 9,000 and no
+30 x 3 at scale 0.1, on nine [emulated hosts](../tests/checker/README.md#faults-on-emulated-hosts) and three routers, with an MTU of 9,000 and no
 pauses or publishes. The highest probe that passed was 4,000 requests/s, and 6,000 failed. A run lasts 6 to 22 s.
 
 | Trouble | Requests/s | On time | |
