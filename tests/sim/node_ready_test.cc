@@ -27,10 +27,16 @@ class NodeReadyTest : public NodeTest {
     return !simulator_.RunUntil(kAmpleTime, [&] { return !WhyUnready(node).empty(); });
   }
 
-  void LoadHalfway(size_t node) {
+  // Returns whether the node said at any moment that it was serving.
+  bool LoadHalfway(size_t node) {
     nodes_[node]->Start();
     nodes_[node]->Delay(Lane::kStore, 2 * kAmpleTime);
-    simulator_.RunFor(kAmpleTime);
+    bool has_served = false;
+    for (Duration passed{}; passed < kAmpleTime; passed += 10us) {
+      simulator_.RunFor(10us);
+      has_served = has_served || nodes_[node]->health() == Health::kServing;
+    }
+    return has_served;
   }
 
   void Roll(bool wipe) {
@@ -93,7 +99,7 @@ TEST_F(NodeReadyTest, AnOldDiskIsNotCalledServingBeforeItHasCaughtUp) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(10, 1000));
   nodes_[0]->Kill(/*power_cut=*/true);
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, 2000));
-  LoadHalfway(0);
+  EXPECT_FALSE(LoadHalfway(0));
   EXPECT_EQ(nodes_[0]->health(), Health::kBehind);
   EXPECT_EQ(Read(0, older), "1001");
   EXPECT_EQ(Read(0, current), kRefused);
