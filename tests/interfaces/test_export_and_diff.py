@@ -191,7 +191,8 @@ def test_a_model_is_not_dropped_while_it_is_exported(cluster: Cluster, tmp_path:
         wait_until(lambda: has_stopped(export.pid))
     with export:
         try:
-            package.publish(cluster, {"t0": VECTORS}, model="leaving")  # The nodes report during a publish.
+            # The nodes report during a publish. One of the same rows would retire the exported version.
+            package.publish(cluster, {"t0": VECTORS + 1}, model="leaving")
             package.drop_model(cluster, "leaving")
         except package.ConflictError as error:
             refused = str(error)

@@ -336,7 +336,8 @@ def test_a_publish_says_which_model_it_takes_after(
 
     write(tmp_path, "t")
     assert "found no predecessor" in says("--model", models.old)
-    assert says("--model", models.old) == ""
+    again = says("--model", models.old)  # A slow publish also tells of its progress.
+    assert not [word for word in ("predecessor", "takes after", "model", models.old) if word in again]
     assert f"takes after {models.old}" in says("--model", models.new, "--dry-run")
     models.files(tmp_path, models.new)
     assert f"takes after {models.old}" in caplog.text

@@ -56,6 +56,7 @@ def test_a_delta_does_not_wait_for_a_long_repair(unstarted: Cluster, repairer: s
     if repairer == "replica":
         cluster.wipe("shard-0-0")
         cluster.start("shard-0-0")
+        assert eventually(lambda: all(node["state"] != "down" for node in cluster.status()["nodes"]))
     else:
         assert eventually(lambda: any(node["state"] == "down" for node in cluster.status()["nodes"]))
 
