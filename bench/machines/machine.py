@@ -176,7 +176,7 @@ class Run:
             yield self._lead
             if self._step.watch_replication:
                 yield self._watch_replication
-        elif self._zone is not None:
+        elif self._zone is not None and step.rates:
             yield self._follow
         faults = [f for f in spec["faults"] if step.faults and (step.full_run or f["action"] == "pause")]
         mine = [(f, target) for f in faults if (target := self._deployment.target_of(f)).host == self._me]
