@@ -90,6 +90,11 @@ class Obligations:
             for first, second in itertools.pairwise(record.events["status"])
             if is_healthy(first["status"]) and is_healthy(second["status"])
         ]
+        # A fault may begin and end between two statuses. Only the later one shows that its harm is over.
+        answers = [event["time"] for event in record.events["status"]]
+        self._unconfirmed = [
+            (end, min((time for time in answers if time >= end), default=math.inf)) for _, end in self.faults
+        ]
 
     def _sound(self, name: str, first: dict[str, float], second: dict[str, float]) -> list[Span]:
         ends = [start for start, end in self._disturbed[name] if end >= first["start"]]
@@ -111,7 +116,8 @@ class Obligations:
     def all_is_well(self, starts: Times, ends: Times) -> Mask:
         """Between two statuses of full health, with no fault in force, no server may be in doubt."""
         around = starts - SETTLE_S - self.skew_s, ends + self.skew_s
-        return inside(self._healthy, *around) & self.calm(*around) & ~self.stalled(starts, ends)
+        healthy = inside(self._healthy, *around) & ~overlaps(self._unconfirmed, starts, ends)
+        return healthy & self.calm(*around) & ~self.stalled(starts, ends)
 
     def owed(self, reader: ReaderRecord, starts: Times, ends: Times) -> Mask:
         starts, ends = starts - SETTLE_S - self.skew_s, ends + self.skew_s

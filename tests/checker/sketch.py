@@ -34,6 +34,7 @@ class Sketch:
         self._retired: dict[int, float] = {}
         self._lost: dict[int, float] = {}
         self._faults = 0
+        self.seconds_without_status = range(0)
         self.publish(1, at=1)
         self.read(1, at=2)
 
@@ -144,7 +145,8 @@ class Sketch:
 
     def judge(self, stall_s: float = END_S, busy: bool = True) -> Verdict:
         for at in np.arange(1.2, END_S):
-            self.log.add("status", time=at + 0.01, start=at, status=self.status(at))
+            if int(at) not in self.seconds_without_status:
+                self.log.add("status", time=at + 0.01, start=at, status=self.status(at))
         return check([self._folder], Limits(stall_s, busy=busy))
 
     def broken(self) -> set[str]:

@@ -84,6 +84,14 @@ def test_a_mark_needs_a_recent_fault(sketch: Sketch, path: str, at: float, all_i
     assert sketch.broken() == only("confident", all_is_well)
 
 
+@pytest.mark.parametrize(("at", "all_is_well"), [(8, True), (13, False), (15.1, False), (15.3, True)])
+def test_a_fault_excuses_marks_until_the_next_status(sketch: Sketch, at: float, all_is_well: bool) -> None:
+    sketch.seconds_without_status = range(5, 15)
+    sketch.fault(9, 10, *NODES)
+    sketch.read(1, at, marked=True)
+    assert sketch.broken() == only("confident", all_is_well)
+
+
 @pytest.mark.parametrize(("lacking", "has_rows"), [(slice(1, None), True), (slice(None), False)])
 def test_an_empty_part_may_always_be_marked(sketch: Sketch, lacking: slice, has_rows: bool) -> None:
     sketch.read(1, at=11, partial=True, style=Style.HASTY, lacking=lacking, marked=True)
