@@ -154,6 +154,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
+| [recording-every-interface](recording-every-interface.md) | 2027-01-09 | The promises were checked from outside, through all eight interfaces. | `tests/checker` | Stands |
 | [recording-marks-and-restores](recording-marks-and-restores.md) | 2027-01-08 | A router vouches for no view that outranks its nodes'. | `src/engine/currency.h` | Stands |
 | [a-strict-checker](a-strict-checker.md) | 2027-01-07 | CI's checker judges freshness, deadlines and owed lookups. | `tests/checker` | Stands |
 | [stricter-simulation](stricter-simulation.md) | 2027-01-07 | The simulation judges deletions, commands, bases and memory. | `tests/sim` | Stands |
