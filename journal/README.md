@@ -16,6 +16,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/engine/lookup_queue.h` | Stands |
 | [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Open |
 | [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | Stands |
+| [earlier-figures](earlier-figures.md) | 2027-01-09 | The rates of earlier commits, with a busy client and overload. | `bench/results` | Replaced |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/engine/worker.h` | Stands |
 | [a-rankers-cold-memory](a-rankers-cold-memory.md) | 2027-01-09 | The output is fetched ahead, and a caller borrows the worker's buffers. | `src/batch/row_copier.h`, `src/base/bytes.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |

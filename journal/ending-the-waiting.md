@@ -12,7 +12,7 @@ All runs are on 24 cores of a Zen 3 virtual machine, at 60 x 3 and in plain text
 
 ## The sum
 
-[The manual](../docs/reference/performance.md#the-latest-comparison) has the runs at 10,000 requests/s and with TLS. Beyond those:
+[The earlier figures](earlier-figures.md#the-latest-comparison) have the runs at 10,000 requests/s and with TLS. Beyond those:
 
 | Run | Build | Result |
 |---|---|---|

@@ -83,6 +83,21 @@ In the simulation, with nodes 55% busy and each core taken away for up to 5 ms t
 So it is not the budget. By our reading it is a pause of one of two survivors, which asks 170% of the last one's core. Threads let it use its neighbours' idle time. That was not timed on sockets.
 With one shard the budget does run out, since pauses alone take two thirds of it: refunds cut the misses from 0.24% to 0.11.
 
+## On real sockets
+
+2027-01-09, after [the gather's change](a-measured-pace.md). Zen 3, one full run each, on data used for tuning. The first two stopped once they had failed.
+
+| Layout | Requests/s | On time; in the worst cut-over, % | Nodes' CPU, us |
+|---|---|---|---|
+| 4 x 3, a core for each node | 16,000 | 99.34; 98.04 | 392 |
+| 4 x 3, two threads each, on 14 shared cores | 16,000 | 99.53; 98.59 | 545 |
+| **2 x 3, four threads each, on the same** (void: 0.4 cores withheld) | 16,000 | 99.93; 99.77 | 551 |
+| 1 x 3, eight threads each, on the same | 17,000 | 98.98; 99.76 | 421 |
+
+The simulation was wrong about the price: it put a second thread at 6% more CPU, and with the loss of pinning it is 39%. Nor were two enough.
+We took 2 x 3 for the published figures, where it passed three of three. Before the gather's change, runs of 30 s with all the trouble failed at 18,000 with 82 to 93% on time, the worst being
+2 x 3 and 1 x 3 with cores of their own, and at 24,000 with 77 to 86%. Four full runs at 15,000 to 19,000 were void. Shared cores flatter a death, since its cores stay in use.
+
 ## Left open
 
 - A pause of one of two survivors overloads the other, whatever the clients do. Clients that could move between lanes would share a death among more nodes.

@@ -81,5 +81,5 @@ and the publisher 6. That sets how soon a version is visible, and made few looku
 
 ## Afterwards
 
-Two hours later, on the same machine, `1e2cfda` [failed in a delta's cut-over at every rate from 12,000 up](../docs/reference/performance.md#on-zen-5). That was not traced. In between came gathering on one replica, which
+Two hours later, on the same machine, `1e2cfda` [failed in a delta's cut-over at every rate from 12,000 up](earlier-figures.md#on-zen-5). That was not traced. In between came gathering on one replica, which
 loads some pinned cores more than others, the hold for large caches, named models, and a split with one server core fewer. The page cache had also just been dropped, and this machine's host takes free memory back.
