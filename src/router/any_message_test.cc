@@ -29,9 +29,9 @@ TEST(AnyMessage, ARouterAnswersEachOnEveryKindOfConnectionWhileVersionsArePublis
   FakeCluster cluster;
   Router& router = cluster.AddRouter();
   const std::map<uint16_t, Bytes> messages = EveryMessage();
+  std::atomic<size_t> finished = 0;
   std::vector<std::jthread> callers;
   callers.reserve(messages.size());
-  std::atomic<size_t> finished = 0;
   for (const auto& first : messages) {
     callers.emplace_back([&] {
       BlockingRpc rpc(Security::Insecure());
