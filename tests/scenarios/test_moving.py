@@ -57,8 +57,11 @@ def move(unstarted: Cluster) -> Iterator[Move]:
 
         def move_one(name: str, *, ready: bool = True) -> str:
             old = cluster.processes()[name]
-            with socket.create_server(("127.0.0.1", 0)) as listener:
-                address = f"127.0.0.1:{listener.getsockname()[1]}"
+            # While this is bound but does not listen, the server may take the port, and no connection can.
+            holder = stack.enter_context(socket.socket())
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            holder.bind(("127.0.0.1", 0))
+            address = f"127.0.0.1:{holder.getsockname()[1]}"
             cluster.kill(name)
             for file in cluster.path / "client.toml", *(cluster.path / "config").glob("*.toml"):
                 file.write_text(file.read_text().replace(f'"{old["address"]}"', f'"{address}"'))
