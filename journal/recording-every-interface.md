@@ -50,17 +50,19 @@ In 18 more runs at `5b9afbe7`, [full nodes](relieving-full-nodes.md) got more sh
 | `make check`: split, rollouts | | Passed |
 | `make check`: drills | | **Failed** |
 | `make check`: operations | | **Failed** |
-| `make check`: the hour | | Still running |
+| `make check`: the hour | | No rule broken in 4,351,920 lookups, 1,562 faults and 40 disasters. It was stopped after the hour, short of its 2,000 faults. |
 | `make check-upgrade` | 7 of 7 | 7 of 7 |
 | `make check-hosts` | Passed | Passed |
 | `make check-planted` | 28 of 28 | Not run |
-| Outside checks of earlier bugs | 280 of 280 | 272 of 276 |
+| Outside checks of earlier bugs | 280 of 280 | 276 of 280 |
 
 Two outside checks, `host-ctrl-c` and `export-stops-at-one-replica`, pass only from copies that give the cluster's name, which is now required.
+Thirteen more, of large fleets and containers, were not run on the final code. Ten passed at `7f4666f4`. `mtu-hole-goes-unseen` failed there, before its fix.
+So did `cpu-quota-stalls-lookups` and `grpc-handshake-storm`, which need quiet cores.
 
 - **Drills.** Nine answers were "marked in full health", 2 s after everything had restarted and before any leader. The marks were right. The checker took the time between two healthy statuses for healthy, even with a fault in it.
   Mended, it passes the same record, still judges 37,007 of those 41,892 answers, and passed a new run.
-- **Operations.** A rolling restart passed the limit of 120 s while still advancing. At a load of 370, drafts took 3 to 16 s each, back to back.
+- **Operations.** A rolling restart passed the limit of 120 s while still advancing. At a load of 370, drafts took 3 to 16 s each, back to back. The run was not repeated on a calm machine.
 - **`silent-shard-overloaded`** allows 30 refusals in 600, and got 31. Alternate runs then got 35, 30 and 24 at `b02800c0`, and 31, 37 and 29 on the final code. It is a [known issue](../docs/reference/known-issues.md).
 - **`serving-silent-routers`** had 50 of 60 new clients late, on eight crowded cores. The new pace of dialling was the first suspect, wrongly. On three such cores the slowest took 4.2, 2.9 and 2.1 s before it, and 2.0, 2.0 and 1.9 s after.
   On one core, 43 were late behind the fault injector, and none with the routers paused instead.
