@@ -68,7 +68,13 @@ struct CopyReport {
   // From the first fetch that found no room to the latest. Zero while another is under way.
   std::optional<Duration> short_of_space_for;
   bool is_disk_failure = false;  // of `error`, whose reason is not encoded
-  SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for, is_disk_failure)
+  // These two are for a copy that is not held, and are the same for all such copies of a shard. The count
+  // rises while the node gets on with any of them, and a change in it is no reason for an early heartbeat.
+  std::optional<uint64_t> progress;
+  // A transfer ended when its version was no longer current, and the node has not caught up since.
+  bool is_outrun = false;
+  SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for, is_disk_failure, progress,
+               is_outrun)
 };
 
 // One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it
