@@ -181,7 +181,13 @@ TEST_P(NetworkFaultsTest, DelayedBulkDataArrivesWhole) {
   std::string sent(size_t{4} << 20, '\0');
   for (size_t i = 0; i < sent.size(); ++i) sent[i] = static_cast<char>(i * i >> 7);
   std::string received(sent.size(), '\0');
-  std::thread reader([&] { recv(receiver.get(), received.data(), received.size(), MSG_WAITALL); });
+  std::thread reader([&] {
+    for (size_t at = 0; at < received.size();) {
+      const ssize_t size = recv(receiver.get(), &received[at], received.size() - at, 0);
+      if (size == 0 || (size < 0 && errno != EINTR)) return;
+      at += static_cast<size_t>(std::max<ssize_t>(size, 0));
+    }
+  });
   for (size_t at = 0; at < sent.size() && Ready(sender, POLLOUT, kArrivesMs);) {
     at += static_cast<size_t>(std::max<ssize_t>(write(sender.get(), &sent[at], sent.size() - at), 0));
   }

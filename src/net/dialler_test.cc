@@ -7,6 +7,7 @@
 #include <future>
 
 #include "net/backoff.h"
+#include "net/held_port.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
 
@@ -41,27 +42,16 @@ class DiallerTest : public testing::Test {
   Server server_{loop_, Security::Insecure({.role = Role::kShard})};
 };
 
-// A port of our own, on which nothing listens yet.
-std::pair<Fd, SocketAddress> Bound() {
-  SocketAddress address = *SocketAddress::Parse("127.0.0.1:0");
-  Fd bound(socket(AF_INET, SOCK_STREAM, 0));
-  auto* generic = reinterpret_cast<sockaddr*>(&address.storage);
-  SHEAF_CHECK(bind(bound.get(), generic, address.size) == 0 &&
-              getsockname(bound.get(), generic, &address.size) == 0);
-  return {std::move(bound), address};
-}
-
 TEST_F(DiallerTest, TheSecondAddressIsTriedIfTheFirstRefuses) {
-  const auto [bound, address] = Bound();
-  EXPECT_TRUE(CallAfter(address).ok());
+  EXPECT_TRUE(CallAfter(HeldPort().address()).ok());
 }
 
 // A listener whose queue is full drops further attempts without a word.
 TEST_F(DiallerTest, TheSecondAddressIsTriedIfTheFirstIsSilent) {
-  const auto [bound, address] = Bound();
-  ASSERT_EQ(listen(bound.get(), 0), 0);
-  const Fd filler = *StartConnecting(address);
-  EXPECT_TRUE(CallAfter(address).ok());
+  const HeldPort port;
+  ASSERT_EQ(listen(port.socket().get(), 0), 0);
+  const Fd filler = *StartConnecting(port.address());
+  EXPECT_TRUE(CallAfter(port.address()).ok());
 }
 
 TEST_F(DiallerTest, TheSecondAddressIsTriedIfTheFirstHasTheWrongRole) {

@@ -10,6 +10,7 @@
 
 #include "base/metrics.h"
 #include "base/random.h"
+#include "net/held_port.h"
 #include "net/rpc_client.h"
 #include "pki/certificates.h"
 
@@ -199,8 +200,8 @@ TEST_P(TransportTest, AnUnknownTypeIsRefused) {
 }
 
 TEST_P(TransportTest, AServerThatHasGoneIsUnavailable) {
-  const std::string address = TestServer(As("node")).address();
-  EXPECT_EQ(rpc_.Call(address, kEcho, {}, kPatience).status().code(), Code::kUnavailable);
+  const HeldPort gone;
+  EXPECT_EQ(rpc_.Call(gone.address().ToString(), kEcho, {}, kPatience).status().code(), Code::kUnavailable);
 }
 
 TEST_P(TransportTest, MetricsAreServed) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <csignal>
@@ -208,17 +209,19 @@ TEST_F(StockTlsTest, UnfinishedFramesOfManyReadersShareOneBudgetAndSmallCallsGoO
   const std::string header = HeaderOf(Connection::kMaxReaderPayloadBytes, kEcho);
   const std::string small = Framed("small", kEcho);
   std::deque<StockPeer> clients;
-  const auto begin_large_frame = [&]() -> StockPeer& {
-    StockPeer& client = clients.emplace_back(FilesOf("reader"), Dial());
-    EXPECT_EQ(SSL_connect(client.ssl()), 1);
+  // All shake hands first. That can take seconds, in which stalled callers would be dropped to make room.
+  while (clients.size() < (Server::kReadersBudget.bytes() / Connection::kMaxReaderPayloadBytes) + 2) {
+    const StockPeer& client = clients.emplace_back(FilesOf("reader"), Dial());
+    ASSERT_EQ(SSL_connect(client.ssl()), 1);
     client.Greet(Role::kClient);
+  }
+  for (const StockPeer& client : clients) {
     client.Write(small + header);
     EXPECT_EQ(client.ReadFrame(), small);
-    return client;
-  };
-  for (size_t i = 0; i <= Server::kReadersBudget.bytes() / Connection::kMaxReaderPayloadBytes; ++i)
-    begin_large_frame();
-  EXPECT_EQ(begin_large_frame().Read(1), "");
+  }
+  pollfd last{.fd = clients.back().socket(), .events = POLLRDHUP};
+  ASSERT_EQ(poll(&last, 1, kPatience / 1ms), 1);
+  EXPECT_EQ(clients.back().Read(1), "");
 
   clients.clear();
   const Bytes large = Bytes::Copy(AsBytes(RandomText(1 << 20)));

@@ -284,10 +284,18 @@ TEST_P(ReadPathTest, ACacheFillHeldFromTheOldVersionNeverLeaksIntoTheNew) {
   EXPECT_THAT(hot.statuses, ElementsAre(kFound, kFound, kMissing));
 }
 
+// A lookup waits only a second for its version, which a stalled machine can use up.
+uint64_t VersionOnceHeardOf(Query& query, Reader& reader) {
+  auto outcome = query.Ask(reader);
+  if (!outcome.ok()) outcome = query.Ask(reader);
+  EXPECT_TRUE(outcome.ok()) << outcome.status().ToString();
+  return outcome.ok() ? outcome->version : 0;
+}
+
 TEST_P(ReadPathTest, ASnapshotReadsTheOldVersionUntilItRetiresAndLeavesTheFloorAlone) {
   cluster_.Publish();
   Query query{{"b", Range(0, 100)}};
-  EXPECT_EQ(query.Ask(*client_->Snapshot(2))->version, 2);
+  EXPECT_EQ(VersionOnceHeardOf(query, *client_->Snapshot(2)), 2);
   EXPECT_EQ(client_->floor(), 0);
   Await([&] { return query.Ask(*client_)->version == 2; });
   EXPECT_EQ(query.Ask(*client_->Snapshot(1))->version, 1);
@@ -300,7 +308,8 @@ TEST_P(ReadPathTest, ASnapshotReadsTheOldVersionUntilItRetiresAndLeavesTheFloorA
 
 TEST_P(ReadPathTest, AFloorFromAnotherClientIsMetOrRefused) {
   cluster_.Publish();
-  EXPECT_EQ(Query({{"a", {5}}}).Ask(*cluster_.Connect({.min_version = 2, .path = GetParam()}))->version, 2);
+  Query query{{"a", {5}}};
+  EXPECT_EQ(VersionOnceHeardOf(query, *cluster_.Connect({.min_version = 2, .path = GetParam()})), 2);
   EXPECT_EQ(
       Query({{"a", {5}}}).Ask(*cluster_.Connect({.min_version = 3, .path = GetParam()})).status().code(),
       Code::kVersionUnavailable);
@@ -313,8 +322,7 @@ TEST_P(ReadPathTest, AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion) {
     cluster_.Publish();
     Query query{{"a", {5}}};
     query.min_version = version;
-    // A lookup waits only a second for its version, which a stalled machine can use up.
-    ASSERT_TRUE(query.Ask(*client_).ok() || query.Ask(*client_).ok()) << version;
+    ASSERT_EQ(VersionOnceHeardOf(query, *client_), version);
   }
 }
 
@@ -326,7 +334,7 @@ TEST_P(ReadPathTest, AnOldAnswerOvertakenByANewOneIsLookedUpAgain) {
   cluster_.Publish();
   Query fresh{{"a", {6}}};
   fresh.min_version = 2;
-  EXPECT_EQ(fresh.Ask(*client_)->version, 2);
+  EXPECT_EQ(VersionOnceHeardOf(fresh, *client_), 2);
   ReleaseEverywhere();
   EXPECT_EQ(slow.get()->version, 2);
 }

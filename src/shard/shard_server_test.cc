@@ -38,8 +38,9 @@ class ShardServerTest : public testing::Test {
   Result<std::unique_ptr<ShardServer>> TryStart(size_t node) {
     const std::string name = Cat("node", node);
     NodeOptions options{.self = {.info = {.name = name}}, .controllers = {controller_.address()}};
-    // The node advertises no address, so only the name lets it take a peer's catalog.
-    options.cluster_name = "test";
+    // The node advertises no address, so only the name lets it take a peer's catalog. Each test has its
+    // own, since another test's node may get the port of one that has stopped.
+    options.cluster_name = folder_.filename();
     return ShardServer::Start(
         {.node = options, .listen = "127.0.0.1:0", .data_dir = folder_ / name, .threads = 2},
         Security::Insecure({.role = Role::kShard}), [] { ADD_FAILURE() << "the node halted"; });

@@ -52,13 +52,28 @@ def spawn(*words: object) -> subprocess.Popen[str]:
 
 
 def finish(process: subprocess.Popen[str]) -> Reply:
+    """Each step of a rolling restart has the time of a whole command."""
+    steps, give_up = 0, time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            out, err = process.communicate(timeout=1)
+            return Reply(process.returncode, out, err)
+        except subprocess.TimeoutExpired as so_far:
+            if (begun := (so_far.stderr or b"").count(b"Restarting")) > steps:
+                steps, give_up = begun, time.monotonic() + PATIENCE_S
+        if time.monotonic() > give_up:
+            process.kill()
+            out, err = process.communicate()
+            return Reply(process.returncode, out, f"{err}\nsheaf: hung: no end after {PATIENCE_S} s")
+
+
+def has_stopped(pid: int) -> bool:
+    """Or has ended. Threads run on after SIGSTOP, until they are scheduled to take the signal."""
     try:
-        out, err = process.communicate(timeout=PATIENCE_S)
-    except subprocess.TimeoutExpired:
-        process.kill()
-        out, err = process.communicate()
-        err += f"\nsheaf: hung: no end after {PATIENCE_S} s"
-    return Reply(process.returncode, out, err)
+        states = [status.read_text() for status in Path(f"/proc/{pid}/task").glob("*/status")]
+    except OSError:  # a thread has just ended
+        return False
+    return all(re.search(r"\nState:\t[TtZX]", state) for state in states)
 
 
 def eventually(condition: Callable[[], object], patience_s: float = PATIENCE_S) -> bool:
@@ -153,6 +168,13 @@ class LocalCluster(Service):
         for name in names:
             if pid := processes[name]["pid"]:
                 os.kill(pid, number)
+
+    def freeze(self, *names: str) -> None:
+        """Pauses the processes, and returns once their folders can no longer change."""
+        self.signal(signal.SIGSTOP, *names)
+        pids = [process["pid"] for name, process in self.processes().items() if name in names]
+        if not eventually(lambda: all(map(has_stopped, filter(None, pids)))):
+            raise RuntimeError(f"not all of {names} have paused")
 
     def data(self, name: str) -> Path:
         return self.path / "data" / name

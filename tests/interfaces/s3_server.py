@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import http.server
 import json
-import socket
 import ssl
 import subprocess
 import threading
@@ -13,7 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import quote
 
-from tests.interfaces.support import ENVIRONMENT, PATIENCE_S, ROOT, run, wait_until
+from tests.interfaces.support import ENVIRONMENT, PATIENCE_S, ROOT, held_port, run, wait_until
 
 HOST = "127.0.0.1"
 KEY_ID, SECRET = "test", "secret/for+tests"
@@ -107,11 +106,6 @@ class Store:
                 server.shutdown()
 
 
-def free_ports(count: int) -> list[int]:
-    with contextlib.ExitStack() as stack:
-        return [stack.enter_context(socket.create_server((HOST, 0))).getsockname()[1] for _ in range(count)]
-
-
 @contextlib.contextmanager
 def running_store(folder: Path) -> Iterator[Store]:
     spec = Path(__file__).with_name("s3-server.yml")
@@ -120,7 +114,8 @@ def running_store(folder: Path) -> Iterator[Store]:
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin", "Read", "Write", "List"]}
     (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
     names = [f"{part}.port{kind}" for part in ("s3", "master", "volume", "filer") for kind in ("", ".grpc")]
-    ports = free_ports(len(names))
+    holders = contextlib.ExitStack()
+    ports = [held_port(holders, HOST) for _ in names]
     command = [f"{prefix}/bin/weed", "server", "-s3", f"-ip={HOST}", "-dir=.", "-s3.config=s3.json"]
     command += [
         "-master.telemetry=false",
@@ -132,6 +127,7 @@ def running_store(folder: Path) -> Iterator[Store]:
     command += ["-volume.minFreeSpace=0", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]
     command += [f"-{name}={port}" for name, port in zip(names, ports, strict=True)]
     with (
+        holders,
         (folder / "log").open("w") as log,
         subprocess.Popen(command, cwd=folder, stdout=log, stderr=log) as weed,
     ):

@@ -4,11 +4,14 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
+
+from tests.checker.service import has_stopped
 
 ROOT = Path(__file__).parents[2]
 BUILD = ROOT / "build" / "release"
@@ -37,9 +40,12 @@ def wait_until(condition: Callable[[], object]) -> None:
         time.sleep(0.1)
 
 
-def has_stopped(pid: int) -> bool:
-    """A process's threads run on after SIGSTOP, until one of them is scheduled to take the signal."""
-    return "\nState:\tT" in Path(f"/proc/{pid}/status").read_text()
+def held_port(stack: contextlib.ExitStack, host: str = "127.0.0.1") -> int:
+    """Until the stack closes, a server may listen on this port, but the kernel deals it to nobody."""
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind((host, 0))
+    return int(holder.getsockname()[1])
 
 
 @contextlib.contextmanager

@@ -13,11 +13,11 @@ import pytest
 import safetensors.torch
 
 import sheaf as package
+from tests.checker.service import has_stopped
 from tests.interfaces.support import (
     PATIENCE_S,
     SHEAF,
     Cluster,
-    has_stopped,
     paused,
     run,
     running_cluster,

@@ -1,5 +1,6 @@
 """`sheaf publish s3://...`, against SeaweedFS on loopback."""
 
+import contextlib
 import hashlib
 import itertools
 import re
@@ -15,8 +16,8 @@ import numpy as np
 import pytest
 
 import sheaf as package
-from tests.interfaces.s3_server import BUCKET, HOST, KEY_ID, Reply, Store, free_ports, running_store
-from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
+from tests.interfaces.s3_server import BUCKET, HOST, KEY_ID, Reply, Store, running_store
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, held_port, run
 from tests.interfaces.test_checkpoints import ROWS, UNREAD, unpack
 
 IDS = np.arange(50_000) * 3
@@ -319,6 +320,7 @@ def test_errors_name_their_cause(cluster: Cluster, store: Store, url: str) -> No
     assert "NoSuchBucket" in refusal(cluster, good, "s3://absent/x")
     assert "no such object or prefix" in refusal(cluster, good, url[:-1])
     assert "names no bucket" in refusal(cluster, good, "s3://")
-    assert "Failed to connect" in refusal(cluster, store.environment(free_ports(1)[0]), url)
+    with contextlib.ExitStack() as stack:
+        assert "Failed to connect" in refusal(cluster, store.environment(held_port(stack)), url)
     with pytest.raises(package.InvalidArgumentError, match="only the sheaf command"):
         package.publish_files(cluster, f"s3://{BUCKET}/x")

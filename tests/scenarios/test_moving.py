@@ -2,7 +2,6 @@
 
 import functools
 import re
-import socket
 import subprocess
 import urllib.error
 import urllib.request
@@ -15,6 +14,7 @@ import pytest
 import sheaf
 from sheaf.client import LookupPath
 from tests.checker.service import PROGRAMS, eventually
+from tests.interfaces.support import held_port
 from tests.scenarios.support import DEADLINE, Cluster, new_rows, rows_of
 
 Move = Callable[..., str]
@@ -57,11 +57,7 @@ def move(unstarted: Cluster) -> Iterator[Move]:
 
         def move_one(name: str, *, ready: bool = True) -> str:
             old = cluster.processes()[name]
-            # While this is bound but does not listen, the server may take the port, and no connection can.
-            holder = stack.enter_context(socket.socket())
-            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            holder.bind(("127.0.0.1", 0))
-            address = f"127.0.0.1:{holder.getsockname()[1]}"
+            address = f"127.0.0.1:{held_port(stack)}"
             cluster.kill(name)
             for file in cluster.path / "client.toml", *(cluster.path / "config").glob("*.toml"):
                 file.write_text(file.read_text().replace(f'"{old["address"]}"', f'"{address}"'))

@@ -13,6 +13,7 @@ import pytest
 import sheaf
 from sheaf.client import LookupPath
 from tests.checker.service import PATIENCE_S, PROGRAMS, eventually
+from tests.interfaces.support import held_port
 from tests.scenarios.support import DEADLINE, Cluster, Table, new_rows, replicas
 
 READY = "ready\n"
@@ -83,8 +84,7 @@ class Orchestrator:
             if wipe:
                 self.cluster.wipe(name)
             if move:
-                with socket.create_server(("127.0.0.2", 0)) as listener:
-                    address = f"127.0.0.2:{listener.getsockname()[1]}"
+                address = f"127.0.0.2:{held_port(self.stack, '127.0.0.2')}"
                 self.edit(name, f'\nlisten = "{self.processes[name]["address"]}"', f'\nlisten = "{address}"')
             self.start(name)
             self.await_ready(name)
