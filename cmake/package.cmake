@@ -10,7 +10,7 @@ install(DIRECTORY include/sheaf TYPE INCLUDE)
 
 set(cmake_dir ${CMAKE_INSTALL_LIBDIR}/cmake/sheaf)
 install(EXPORT sheaf-config NAMESPACE sheaf:: DESTINATION ${cmake_dir})
-write_basic_package_version_file(sheaf-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(sheaf-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/sheaf-config-version.cmake DESTINATION ${cmake_dir})
 
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system)

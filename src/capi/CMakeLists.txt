@@ -11,7 +11,7 @@ function(sheaf_shared_library target name)
     OUTPUT_NAME ${name}
     EXPORT_NAME ${name}
     VERSION ${PROJECT_VERSION}
-    SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR}
+    SOVERSION 0.1  # for as long as every release's C programs can load it
     LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map
     LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
   configure_file(sheaf.pc.in ${PROJECT_BINARY_DIR}/${name}.pc @ONLY)

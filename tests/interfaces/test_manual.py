@@ -79,3 +79,9 @@ def test_links_resolve() -> None:
             if not target.exists() or (anchor and anchor not in anchors(target)):
                 broken.append(f"{name_of(page)}: {path}#{anchor}")
     assert broken == []
+
+
+def test_the_programs_have_the_changelogs_newest_number_and_no_earlier_release_has_it() -> None:
+    newest, *earlier = re.findall(r"(?m)^## (\d+\.\d+\.\d+)", (ROOT / "CHANGELOG.md").read_text())
+    assert run(SHEAF, "--version").split()[1] == newest
+    assert newest not in earlier

@@ -1,4 +1,4 @@
-"""Upgrades running clusters of the last release to today's programs: python -m tests.upgrade FOLDER [NAME...]
+"""Upgrades running clusters of earlier releases to today's programs: python -m tests.upgrade FOLDER [NAME...]
 
 Each run is roll.py, under the clients and the judge of one release's outside checker.
 """
@@ -14,16 +14,22 @@ from pathlib import Path
 from tests.checker.service import PROGRAMS, ROOT
 from tests.scenarios.namespaces import UNSHARE
 
-LAST_RELEASE = "58e08e7"
+LAST_RELEASE = "cb1553f8"
+OF_LOWER_LEVEL = "58e08e7"
 
 
 @dataclass(frozen=True)
 class Run:
     options: str
     todays_clients: bool = False
+    release: str = OF_LOWER_LEVEL
 
 
 RUNS = {
+    "last-nodes-first": Run("--order shard router controller", release=LAST_RELEASE),
+    "last-controllers-first": Run("--order controller router shard --insecure", release=LAST_RELEASE),
+    "last-shuffled": Run("--seed 10 --elections", release=LAST_RELEASE),
+    "last-clients-first": Run("--seed 3", todays_clients=True, release=LAST_RELEASE),
     "nodes-first": Run("--order shard router controller"),
     "controllers-first": Run("--order controller router shard --insecure"),
     "routers-first": Run("--order router controller shard --unnamed"),
@@ -34,18 +40,20 @@ RUNS = {
 }
 
 
-def build_last_release() -> Path:
-    subprocess.run(
-        [ROOT / "scripts" / "build-commit.sh", LAST_RELEASE, "sheaf", "sheaf-checker-reader"], check=True
-    )
-    return ROOT / "build" / LAST_RELEASE
+def build(release: str) -> None:
+    programs = ("sheaf", "sheaf-checker-reader")
+    if not all((ROOT / "build" / release / "build" / "release" / each).exists() for each in programs):
+        subprocess.run([ROOT / "scripts" / "build-commit.sh", release, *programs], check=True)
 
 
-def perform(name: str, folder: Path, old_tree: Path) -> bool:
-    run, old_programs = RUNS[name], old_tree / "build" / "release"
+def perform(name: str, folder: Path) -> bool:
+    run = RUNS[name]
+    old_tree = (ROOT / "build" / run.release).resolve()
+    old_programs = old_tree / "build" / "release"
     tree, programs = (ROOT, PROGRAMS) if run.todays_clients else (old_tree, old_programs)
     command = [*UNSHARE, sys.executable, Path(__file__).with_name("roll.py"), folder / name]
     command += ["--old", old_programs / "sheaf", "--new", PROGRAMS / "sheaf", *run.options.split()]
+    command += ["--lower-level"] * (run.release == OF_LOWER_LEVEL)
     environment = {"PYTHONPATH": str(tree), "SHEAF_PROGRAMS": str(programs), "PYTHONDONTWRITEBYTECODE": "1"}
     done = subprocess.run(
         list(map(str, command)), env=os.environ | environment, capture_output=True, text=True, check=False
@@ -58,17 +66,15 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tests.upgrade")
     parser.add_argument("folder", type=Path, help="a new one, where the records go")
     parser.add_argument("names", nargs="*", help=f"of runs; by default all: {', '.join(RUNS)}")
-    parser.add_argument("--old", type=Path, help=f"a built checkout of {LAST_RELEASE}; by default it is made")
     parser.add_argument("--at-once", type=int, default=1, help="how many clusters run side by side")
     arguments = parser.parse_args()
     if unknown := set(arguments.names) - RUNS.keys():
         parser.error(f"no such run: {', '.join(unknown)}")
-    old_tree = (arguments.old or build_last_release()).resolve()
+    names = arguments.names or list(RUNS)
+    for release in {RUNS[name].release for name in names}:
+        build(release)
     with ThreadPoolExecutor(arguments.at_once) as pool:
-        runs = [
-            pool.submit(perform, name, arguments.folder.resolve(), old_tree)
-            for name in arguments.names or RUNS
-        ]
+        runs = [pool.submit(perform, name, arguments.folder.resolve()) for name in names]
     return 0 if all(run.result() for run in runs) else 1
 
 

@@ -123,7 +123,7 @@ def roll(deployment: Deployment, clients: Clients, arguments: argparse.Namespace
 
 
 def assert_an_old_leader_makes_way(deployment: Deployment, clients: Clients, old: Path) -> None:
-    """A controller goes back to the last release, and is the first to find that etcd was erased."""
+    """A controller goes back to the old release, and is the first to find that etcd was erased."""
     cluster = deployment.cluster
     programs = {name: deployment.stop(name) for name in cluster.names("controller")}
     cluster.kill(*cluster.names("etcd"))
@@ -151,7 +151,8 @@ def assert_level_has_risen(deployment: Deployment, old: Path) -> None:
 def main() -> int:
     parser = argparse.ArgumentParser()
     parser.add_argument("folder", type=Path)
-    parser.add_argument("--old", type=Path, required=True, help="the last release's sheaf")
+    parser.add_argument("--old", type=Path, required=True, help="an earlier release's sheaf")
+    parser.add_argument("--lower-level", action="store_true", help="it has one, and founds clusters unasked")
     parser.add_argument("--new", type=Path, required=True)
     parser.add_argument("--order", nargs=len(ROLES), choices=ROLES, help="by default, the roles are mixed")
     parser.add_argument("--seed", type=int, default=1)
@@ -165,6 +166,8 @@ def main() -> int:
     deployment = Deployment(
         arguments.folder / "cluster", arguments.old, arguments.insecure, arguments.unnamed
     )
+    if not arguments.lower_level:
+        run(arguments.old, "init", "--cluster", deployment.client_file)
     if arguments.unnamed and arguments.insecure and arguments.new.parent == PROGRAMS:
         add_name(deployment.client_file)
     # A local cluster also gets a reader of gRPC, which needs TLS.
@@ -177,8 +180,9 @@ def main() -> int:
         with clients.publishing(range(0)):
             roll(deployment, clients, arguments)
         clients.conclude()
-    assert_an_old_leader_makes_way(deployment, clients, arguments.old)
-    assert_level_has_risen(deployment, arguments.old)
+    if arguments.lower_level:
+        assert_an_old_leader_makes_way(deployment, clients, arguments.old)
+        assert_level_has_risen(deployment, arguments.old)
     deployment.cluster.remove()
 
     verdict = check([arguments.folder], Limits(options.stall_s))
