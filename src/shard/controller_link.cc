@@ -26,6 +26,7 @@ uint64_t NewsIn(const Heartbeat& heartbeat) {
                  .drafts = heartbeat.drafts,
                  .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing},
                  .required = heartbeat.required};
+  for (CopyReport& copy : news.copies) copy.progress.reset();
   for (DraftReport& draft : news.drafts) draft.received_rows = 0;
   return Checksum(AsText(Encode(news)));
 }

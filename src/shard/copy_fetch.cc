@@ -22,6 +22,7 @@ constexpr Duration kReviewInterval = 100ms;
 // While a peer says that it has the copy. It may be sorting a large table's IDs on a busy core.
 constexpr uint32_t kMostChunkFailures = 10;
 constexpr Duration kReminderInterval = kKeepCopiesFor / 5;
+constexpr Duration kLongestListingPerRow = 1us;
 constexpr const char* kWriter = "repair";
 
 Status Cancelled() { return Error(Code::kCancelled, "the fetch was called off"); }
@@ -172,7 +173,7 @@ std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
 void CopyFetch::BeginTransfer(const CopyOffer& offer) {
   if (cancelled_ || !events_.may_transfer()) return Finish(Cancelled());
   transferring_ = true;
-  began_at_ = context_.host.Now();
+  began_at_ = advanced_at_ = context_.host.Now();
   std::vector<ExpectedTable> changed = PlanTransfer(offer);
   std::vector<std::optional<uint64_t>> pieces;
   std::ranges::transform(scans_, std::back_inserter(pieces), &TableScan::pieces);
@@ -241,6 +242,14 @@ void CopyFetch::WeighAgainst(const CopyOffer& successor) {
 
 uint64_t CopyFetch::BytesToCome() const { return whole_bytes_ - std::min(whole_bytes_, fetched_bytes_); }
 
+bool CopyFetch::TakeProgress() {
+  if (!transferring_) return false;
+  uint64_t rows = 0;
+  for (const SealTable& table : spec_.tables) rows = std::max(rows, table.expected->rows);
+  const auto listed = static_cast<uint64_t>((context_.host.Now() - advanced_at_) / kLongestListingPerRow);
+  return std::exchange(advanced_, false) || schedule_->complete() || listed < rows;
+}
+
 bool CopyFetch::Outlasts(Duration time) const {
   return transferring_ &&
          (context_.host.Now() - began_at_ > time || context_.options.BulkTime(BytesToCome()) > time);
@@ -306,6 +315,8 @@ void CopyFetch::OnChunk(const FetchSchedule::Request& request, Result<ScanChunk>
   if (!is_past_end) {
     ShardMetrics::Get().repair_bytes.Add(bytes);
     fetched_bytes_ += bytes;
+    advanced_ = true;
+    advanced_at_ = now;
     pieces_held_ += chunk->batches.size();
     std::ranges::move(chunk->batches, std::back_inserter(arrived_));
   }

@@ -52,7 +52,11 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   void Cancel() { cancelled_ = true; }
 
   bool transferring() const { return transferring_; }
+  bool has_begun() const { return schedule_.has_value(); }  // the transfer, which may be over
   const Manifest& manifest() const { return request_.manifest; }
+
+  // Whether rows have arrived since the last call, or are being sealed, or a peer may still be listing them.
+  bool TakeProgress();
 
   // Whether the transfer needs this copy of the node's own.
   bool BuildsOn(const CopyKey& key) const;
@@ -98,6 +102,7 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   bool transferring_ = false;
   bool storing_ = false;  // the store is working for it
   bool finished_ = false;
+  bool advanced_ = false;
   size_t peers_searching_ = 0;
   size_t peers_tried_ = 0;  // that have answered or timed out once
   std::optional<CopyOffer> best_offer_;
@@ -112,6 +117,7 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
   uint64_t whole_bytes_ = 0;  // of the tables that come whole
   uint64_t fetched_bytes_ = 0;
   Time began_at_;
+  Time advanced_at_;
   Time kept_until_;  // by the last peer that promised to
   std::vector<TableScan> scans_;
   SealSpec spec_;

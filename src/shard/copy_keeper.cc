@@ -12,6 +12,7 @@ constexpr size_t kMaxTransfers = 4;
 constexpr Duration kFirstRetryPause = 50ms;
 constexpr Duration kLongestRetryPause = 2s;
 constexpr Duration kLongRepair = 2s;
+constexpr Duration kProgressInterval = 1s;
 constexpr Duration kFirstReloadPause = 100ms;
 constexpr Duration kLongestReloadPause = 5min;
 // How long a list of copies that cannot be read gets to come back, and how long on a full disk.
@@ -86,8 +87,47 @@ void CopyKeeper::Reconcile() {
   for (const Duty& duty : duties_) {
     if (held_.contains(duty.key)) continue;
     Effort& effort = efforts_[duty.key];
+    effort.shard = {duty.record->manifest.model, duty.key.shard};
+    effort.draft = duty.draft == nullptr ? std::nullopt : std::optional(duty.draft->id);
+    progress_.try_emplace(effort.shard);
     Pursue(duty, effort, /*may_fetch=*/!claimed_shards.contains(duty.key.shard));
     if (effort.fetch != nullptr && effort.retry_pause == Duration()) claimed_shards.insert(duty.key.shard);
+  }
+  ReviewProgress();
+}
+
+void CopyKeeper::ReviewProgress() {
+  std::set<ModelShard> lacked;
+  for (const auto& [key, effort] : efforts_) lacked.insert(effort.shard);
+  std::erase_if(progress_, [&](const auto& entry) { return !lacked.contains(entry.first); });
+  for (auto& [shard, progress] : progress_) {
+    const VersionRecord* current = catalogs_.known().Current(shard.first);
+    if (current == nullptr || !efforts_.contains({current->manifest.identity, shard.second}))
+      progress.set_outrun(false);
+  }
+  WatchProgress();
+}
+
+void CopyKeeper::WatchProgress() {
+  if (efforts_.empty() || std::exchange(watching_progress_, true)) return;
+  context_.host.After(kProgressInterval, [this] {
+    watching_progress_ = false;
+    CountProgress();
+    WatchProgress();
+  });
+}
+
+void CopyKeeper::CountProgress() {
+  bool any_fetch_advanced = false;
+  for (const auto& [key, effort] : efforts_) {
+    const bool fetches = effort.fetch != nullptr && effort.fetch->TakeProgress();
+    if (fetches || effort.sealing) progress_.at(effort.shard).Advance();
+    any_fetch_advanced = any_fetch_advanced || fetches;
+  }
+  for (const auto& [key, effort] : efforts_) {
+    const bool queues = any_fetch_advanced && effort.retry_pause == Duration() && !HasTransferSlot(key.shard);
+    if (queues || (effort.draft && intake_.IsGettingParts({*effort.draft, key.shard})))
+      progress_.at(effort.shard).Advance();
   }
 }
 
@@ -378,6 +418,7 @@ void CopyKeeper::OnSealed(const CopyKey& key, const Result<CopyHandle>& copy) {
   Effort& effort = efforts_.at(key);
   effort.sealing = false;
   if (copy.ok()) {
+    progress_.at(effort.shard).Finish();
     Hold(**copy);
   } else {
     const Status& failure = copy.status();
@@ -418,8 +459,7 @@ void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
       request.bases.insert(request.bases.begin(), foothold.version);
   }
 
-  const std::optional<Uid> draft = duty.draft == nullptr ? std::nullopt : std::optional(duty.draft->id);
-  const auto may_transfer = [this, key, draft] {
+  const auto may_transfer = [this, key, draft = effort.draft] {
     if (!HasTransferSlot(key.shard)) return false;
     if (draft) intake_.Close({*draft, key.shard});
     context_.host.After(0ms, on_change_);
@@ -440,19 +480,20 @@ void CopyKeeper::OnFetched(const CopyKey& key, const Result<CopyHandle>& copy) {
   Effort& effort = efforts_.at(key);
   const std::shared_ptr<CopyFetch> fetch = std::exchange(effort.fetch, nullptr);
   if (copy.status().code() != Code::kCancelled) effort.twin_tried = false;
+  const VersionRecord* current = catalogs_.known().Current(fetch->manifest().model);
+  if (fetch->has_begun() && current != nullptr && current->manifest.number > fetch->manifest().number)
+    progress_.at(effort.shard).set_outrun(true);
   if (copy.ok()) {
     const Duty* next = SuccessorOf(key, fetch->manifest());
     std::erase_if(footholds_,
                   [&](const auto& entry) { return SuccessorOf(entry.first, entry.second) == next; });
     if (next != nullptr) footholds_[key] = fetch->manifest();
     context_.host.Note(Cat("fetched ", Describe(key)));
+    progress_.at(effort.shard).Finish();
     Hold(**copy);
   } else if (const Status& failure = copy.status(); failure.code() != Code::kCancelled) {
     if (IsReportable(failure)) effort.failure = failure;
-    if (failure.code() == Code::kNoSpace) {
-      if (!effort.first_short_of_space) effort.first_short_of_space = context_.host.Now();
-      effort.short_of_space_for = context_.host.Now() - *effort.first_short_of_space;
-    }
+    if (fetch->has_begun()) progress_.at(effort.shard).Fail(failure, context_.host.Now());
     if (effort.retry_pause < kLongestRetryPause)
       context_.host.Warn(Cat("cannot fetch ", Describe(key), ": ", failure));
     RetryLater(effort);
@@ -470,6 +511,7 @@ Status CopyKeeper::DiskRefusal() const {
   for (const auto& [key, effort] : efforts_) {
     if (IsDiskFailure(effort.failure)) return effort.failure;
   }
+  for (const auto& [shard, progress] : progress_) SHEAF_TRY(progress.disk_refusal());
   return {};
 }
 
@@ -501,7 +543,10 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
                       (duty.draft != nullptr && intake_.IsGettingParts({duty.draft->id, duty.key.shard}));
     report.error = effort.failure;
     report.is_disk_failure = IsDiskFailure(effort.failure);
-    report.short_of_space_for = busy ? Duration() : effort.short_of_space_for;
+    const ShardProgress& progress = progress_.at(effort.shard);
+    report.short_of_space_for = busy ? Duration() : progress.short_of_space_for();
+    report.progress = progress.count();
+    report.is_outrun = progress.is_outrun();
     const auto aside = unserved_.copies.find(duty.key);
     const bool may_be_on_disk = aside != unserved_.copies.end() ? !aside->second.rejected : unserved_.unread;
     if (!effort.failure.ok()) {

@@ -15,6 +15,7 @@
 #include "shard/deletion_gate.h"
 #include "shard/draft_intake.h"
 #include "shard/duty.h"
+#include "shard/shard_progress.h"
 
 namespace sheaf {
 
@@ -80,15 +81,17 @@ class CopyKeeper {
   uint64_t store_changes() const { return store_changes_; }
 
  private:
+  using ModelShard = std::pair<std::string, uint32_t>;
+
   // Towards a duty whose copy is not held.
   struct Effort {
+    ModelShard shard;
+    std::optional<Uid> draft;  // while the version is its candidate
     bool sealing = false;
     bool seal_failed = false;
     bool twin_tried = false;  // since the last fetch
     std::shared_ptr<CopyFetch> fetch;
     Status failure;  // one that the controller should hear of
-    std::optional<Time> first_short_of_space;
-    Duration short_of_space_for{};
     Time retry_at;
     Duration retry_pause{};
   };
@@ -104,6 +107,8 @@ class CopyKeeper {
   std::vector<CopyKey> WorthReloading() const;
   bool MayDropUnlisted();
   void AbandonNeedlessEfforts();
+  void WatchProgress();
+  void CountProgress();
   void Drop(const CopyKey& key);
   void ChangeStore(std::function<void()> change, std::function<void()> done);
   bool IsHeld(const CopyKey& key) const;
@@ -136,6 +141,8 @@ class CopyKeeper {
   std::map<CopyKey, std::vector<uint64_t>> written_;  // as in a CopyReport, for the candidates that it sealed
   std::map<CopyKey, Effort> efforts_;                 // one stays until its seal or fetch has ended
   std::map<CopyKey, Manifest> footholds_;  // fetched, and the best base for a current version that is missing
+  std::map<ModelShard, ShardProgress> progress_;  // one for the shard of each effort
+  bool watching_progress_ = false;
   std::vector<Manifest> uncatalogued_;
   std::set<CopyKey> wrong_copies_;
   std::set<CopyKey> dropping_;
