@@ -107,6 +107,7 @@ class CopyKeeper {
   std::vector<CopyKey> WorthReloading() const;
   bool MayDropUnlisted();
   void AbandonNeedlessEfforts();
+  void ReviewProgress();
   void WatchProgress();
   void CountProgress();
   void Drop(const CopyKey& key);
