@@ -7,6 +7,6 @@ thread is now left asleep. The stopper decides that under its hold on forks, for
 
 The first try at a test let the close overtake `exit()` at one of its calls of `free`, and showed nothing. The test now stops `exit()` as it deletes each key.
 
-**What remains.** The shutdown waits only 2 s for a hold. `ForkGate.KnownGap…` pins that, though not the crash that can follow. A host's own threads [had the same race](exit-while-closing-thread-ends.md).
+The shutdown waited only 2 s for a hold, which was [another crash](exit-beside-stalled-thread-crashes.md). A host's own threads [had the same race](exit-while-closing-thread-ends.md).
 
 Test: `test_a_host_exits_while_another_thread_closes_its_client`.

@@ -7,6 +7,7 @@
 #include <new>
 
 #include "base/memory_ledger.h"
+#include "base/per_thread.h"
 #include "base/sanitizers.h"
 #include "base/status.h"
 
@@ -62,8 +63,7 @@ class Bytes::Pool {
       }
       Pool pool{kThreadPart.most_bytes};
     };
-    static thread_local Owner owner;
-    return owner.pool;
+    return PerThread<Owner>().pool;
   }
 
   static inline constinit thread_local Pool* lent = nullptr;

@@ -117,9 +117,11 @@ AllowForks::~AllowForks() {
   if (held_as_loop_) SetHold(HoldForks::By::kLoop, true);
 }
 
-void AwaitLoopTurns() {
+bool AwaitLoopTurns() {
   BeforeFork();
+  const bool have_ended = all_left;
   AfterFork();
+  return have_ended;
 }
 
 ProcessGuard::ProcessGuard() : forks_(forks_so_far) {}

@@ -47,8 +47,8 @@ class AllowForks {
   bool held_as_loop_;
 };
 
-// Waits, for at most 2 s, until every other loop has ended the turn that it is in.
-void AwaitLoopTurns();
+// Waits until every other thread has ended the hold that it is in. False if that takes over 2 s.
+bool AwaitLoopTurns();
 
 // Tells an object with threads that it is a child's copy, which can be neither used nor destroyed.
 class ProcessGuard {

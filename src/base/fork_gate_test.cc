@@ -7,12 +7,13 @@
 namespace sheaf {
 namespace {
 
-// At exit, OpenSSL frees its tables once this wait has ended.
-TEST(ForkGate, KnownGapAnExitGoesOnBesideAThreadThatHasStalledInTheLibrary) {
-  std::future<void> waited;
-  const HoldForks stalled;
-  waited = std::async(std::launch::async, AwaitLoopTurns);
-  EXPECT_EQ(waited.wait_for(60s), std::future_status::ready);
+// At exit, OpenSSL may free its tables only once this wait has succeeded.
+TEST(ForkGate, AnExitLearnsOfAThreadThatHasStalledInTheLibrary) {
+  {
+    const HoldForks stalled;
+    EXPECT_FALSE(std::async(std::launch::async, AwaitLoopTurns).get());
+  }
+  EXPECT_TRUE(std::async(std::launch::async, AwaitLoopTurns).get());
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "base/cpu.h"
+#include "base/per_thread.h"
 
 namespace sheaf {
 namespace {
@@ -64,11 +65,7 @@ SHEAF_VECTORISED bool SlotsAreSound(const CachedRows::Index part, std::span<uint
 
 }  // namespace
 
-RowFinder& RowFinder::OfThisThread() {
-  if (lent != nullptr) return *lent;
-  thread_local RowFinder finder;
-  return finder;
-}
+RowFinder& RowFinder::OfThisThread() { return lent != nullptr ? *lent : PerThread<RowFinder>(); }
 
 void RowFinder::Prefetch() const {
   constexpr size_t kUsualIds = 256;

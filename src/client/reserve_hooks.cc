@@ -30,7 +30,6 @@ void __real__ZdlPv(void* memory) noexcept;
 void __real__ZdlPvm(void* memory, size_t size) noexcept;
 void __real__ZdlPvSt11align_val_t(void* memory, std::align_val_t alignment) noexcept;
 void __real__ZdlPvmSt11align_val_t(void* memory, size_t size, std::align_val_t alignment) noexcept;
-int __real___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library) noexcept;
 
 void* __wrap__Znwm(size_t size) {
   return FromHeapOrReserve(size, [&] { return __real__Znwm(size); });
@@ -56,11 +55,6 @@ void __wrap__ZdlPvSt11align_val_t(void* memory, std::align_val_t alignment) noex
 
 void __wrap__ZdlPvmSt11align_val_t(void* memory, size_t size, std::align_val_t alignment) noexcept {
   if (!sheaf::GiveBackToReserve(memory)) __real__ZdlPvmSt11align_val_t(memory, size, alignment);
-}
-
-// The C library aborts if it has no memory to record a thread_local's destructor. Leaking it is better.
-int __wrap___cxa_thread_atexit(void (*destroy)(void*), void* object, void* library) noexcept {
-  return sheaf::IsHeapFull() ? 0 : __real___cxa_thread_atexit(destroy, object, library);
 }
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming,cert-dcl37-c,cert-dcl51-cpp,misc-use-internal-linkage)

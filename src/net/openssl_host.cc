@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <cstring>
 #include <mutex>
+#include <optional>
 
 #include "base/fork_gate.h"
 #include "base/reserve.h"
@@ -105,10 +106,22 @@ void OfferLoan() {
 }
 
 constinit std::atomic<bool> registered = false;
+constinit thread_local std::optional<int> exit_status;  // once this thread is in exit()
 
+// OpenSSL frees everything when this returns, so it must not while a thread is stalled in the library. That
+// thread may never run again. So an exit goes on from here, and the C library runs its remaining handlers.
 void OnCleanup() {
   gone = true;
-  AwaitLoopTurns();
+  while (!AwaitLoopTurns()) {
+    if (exit_status) std::exit(*exit_status);  // NOLINT(concurrency-mt-unsafe)
+  }
+}
+
+// OpenSSL registers its exit handler as it begins to set itself up. Ours comes later, and so runs first.
+bool WatchCleanup() {
+  return OPENSSL_init_crypto(OPENSSL_INIT_ADD_ALL_DIGESTS, nullptr) == 1 &&
+         on_exit([](int status, void*) { exit_status = status; }, nullptr) == 0 &&
+         OPENSSL_atexit(OnCleanup) == 1;
 }
 
 }  // namespace
@@ -118,7 +131,7 @@ Status PrepareOpenSsl() {
   SHEAF_TRY(CheckNames());
   if (!registered && IsHeapFull(kRoomToSetUp)) return Error(Code::kNoSpace, "out of memory");
   OfferLoan();
-  if (!registered.exchange(true) && OPENSSL_atexit(OnCleanup) != 1) {
+  if (!registered.exchange(true) && !WatchCleanup()) {
     registered = false;
     return Error(Code::kNoSpace, "out of memory");
   }

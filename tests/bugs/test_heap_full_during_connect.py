@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.interfaces.support import ENVIRONMENT
+from tests.interfaces.support import BUILD, ENVIRONMENT, run
 from tests.interfaces.test_hosts import build
 from tests.scenarios.support import Cluster, new_rows
 
@@ -51,6 +51,15 @@ def test_so_does_one_that_has_used_openssl_before(cluster: Cluster, tmp_path: Pa
 
 def test_a_later_connect_survives_a_shortage_at_any_point(cluster: Cluster, tmp_path: Path) -> None:
     assert exit_codes(cluster, tmp_path, range(0, 24_000, 400), "later") == {0}
+
+
+@pytest.mark.parametrize(
+    "pattern", ["libsheaf.so", "libsheaf_torch.so", "java/libsheaf_jni.so", "python/sheaf/_native.cpython*.so"]
+)
+def test_no_library_has_a_thread_local_with_a_destructor(pattern: str) -> None:
+    """The C library aborts if it has no memory to record one. Use PerThread()."""
+    (library,) = BUILD.glob(pattern)
+    assert "__cxa_thread_atexit" not in run("nm", library)
 
 
 # Not strict: it takes a release of OpenSSL that recurses, as the Python environment's 3.6 does.

@@ -90,6 +90,17 @@ def test_a_host_exits_while_another_thread_closes_its_client(
     assert codes[-1] == no_such_point
 
 
+@pytest.mark.parametrize("allocation", [300, 1000, 3000, 6000])
+def test_a_host_exits_while_another_thread_is_stalled_in_a_connect(
+    cluster: Cluster, tmp_path: Path, allocation: int
+) -> None:
+    host = build(tmp_path / "host", Path(__file__).with_name("stalling_host.c"))
+    done = subprocess.run(
+        [host, cluster.folder, str(allocation)], capture_output=True, timeout=PATIENCE_S, check=False
+    )
+    assert (done.returncode, done.stdout) == (7, b"flushed\n")
+
+
 def test_a_host_with_another_tls_library_is_sent_to_the_bundled_one(
     cluster: Cluster, table: str, tmp_path: Path
 ) -> None:
