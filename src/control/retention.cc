@@ -1,6 +1,7 @@
 #include "control/retention.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 #include <utility>
 
@@ -34,6 +35,52 @@ std::set<uint64_t> KeepContents(const Catalog& catalog, uint32_t contents) {
       kept.insert(draft.began_at);
   }
   return kept;
+}
+
+bool IsWhole(const Term& term, const VersionRecord& version) {
+  for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+    const auto holds = [&](const std::string& name) {
+      return term.fleet.Holds(name, version.manifest.identity, shard);
+    };
+    if (std::ranges::none_of(version.holders[shard], holds)) return false;
+  }
+  return true;
+}
+
+// Every holder says so. Silence is no evidence.
+bool LacksAShardForGood(const Term& term, const VersionRecord& version) {
+  for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+    const auto lacks = [&](const std::string& name) {
+      const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
+      return copy != nullptr && copy->state == CopyState::kLacking;
+    };
+    if (std::ranges::all_of(version.holders[shard], lacks)) return true;
+  }
+  return false;
+}
+
+bool LastDraftLackedRoom(const Catalog& catalog, const std::string& model) {
+  const auto newest_first = catalog.history | std::views::reverse;
+  const auto last = std::ranges::find(newest_first, model, &DraftOutcome::model);
+  return last != newest_first.end() && last->error.code() == Code::kNoSpace;
+}
+
+// The unkept versions that may have the last whole set of their model's rows.
+std::set<uint64_t> FindUnreplaced(const Term& term, const std::function<bool(const VersionRecord&)>& is_unkept) {
+  const Catalog& catalog = term.catalog;
+  std::set<uint64_t> unreplaced;
+  for (const VersionRecord& version : catalog.versions | std::views::filter(is_unkept)) {
+    const Manifest& manifest = version.manifest;
+    const auto replaces_it = [&](const VersionRecord& later) {
+      return later.manifest.model == manifest.model && later.manifest.number > manifest.number &&
+             !later.manifest.held && IsWhole(term, later);
+    };
+    if (std::ranges::any_of(catalog.versions, replaces_it) || LacksAShardForGood(term, version)) continue;
+    // The rebuild that cures a lost shard comes before a version that cannot be read either.
+    if (IsWhole(term, version) || !LastDraftLackedRoom(catalog, manifest.model))
+      unreplaced.insert(manifest.number);
+  }
+  return unreplaced;
 }
 
 }  // namespace
@@ -82,6 +129,7 @@ void Retention::Tick(Term& term) {
   std::map<std::string, size_t> unkept_by_model;
   for (const VersionRecord& version : catalog.versions)
     unkept_by_model[version.manifest.model] += is_unkept(version) ? 1 : 0;
+  const std::set<uint64_t> unreplaced = FindUnreplaced(term, is_unkept);
   std::map<uint64_t, Time> still_waiting;
   std::erase_if(catalog.versions, [&](const VersionRecord& version) {
     const uint64_t number = version.manifest.number;
@@ -89,7 +137,7 @@ void Retention::Tick(Term& term) {
     size_t& unkept = unkept_by_model[version.manifest.model];
     const Time since = unkept_since_.try_emplace(number, term.now()).first->second;
     const Duration grace = term.options.retire_after;
-    if (term.now() - since < (unkept > kMostInGrace ? std::min(grace, kShortestGrace) : grace)) {
+    if (unreplaced.contains(number) || term.now() - since < (unkept > kMostInGrace ? std::min(grace, kShortestGrace) : grace)) {
       still_waiting.emplace(number, since);
       return false;
     }

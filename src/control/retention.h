@@ -26,7 +26,7 @@ Result<KeepVersions> ChangeKeepVersions(Term& term, const KeepVersions& request)
 class Retention {
  public:
   // Retires the versions that have not been kept for the grace period, which counts from the save
-  // that displaced them.
+  // that displaced them. One stays longer while no later version of its model has a live copy of every shard.
   void Tick(Term& term);
 
  private:

@@ -94,5 +94,51 @@ TEST(Retention, OnlyAnAdministratorLowersTheCount) {
   EXPECT_THAT(cluster.Retained(), ElementsAre(3, 4, 5));
 }
 
+// Version 2 has the rows of version 1 on one more shard, which is lost.
+struct LostNewShard : testing::Test, TestCluster {
+  LostNewShard() : TestCluster(2) {
+    EXPECT_THAT(Publish(Replace("one")), IsVersion(1));
+    for (const char* name : {"x", "y", "z"}) AddNode(name);
+    TestCluster::Run(2s);
+    EXPECT_THAT(Publish(Rebalance("grow", 3)), IsVersion(2));
+    for (const char* name : {"x", "y", "z"}) nodes[name].lost = {Saved().FindVersion(2)->manifest.identity};
+    TestCluster::Run(3min);
+  }
+};
+
+TEST_F(LostNewShard, TheLastWholeVersionStaysUntilALaterOneIsWhole) {
+  EXPECT_THAT(Retained(), ElementsAre(1, 2));
+  Elect();
+  TestCluster::Run(20s);
+  EXPECT_THAT(Retained(), ElementsAre(1, 2));
+  nodes["x"].lost.clear();
+  TestCluster::Run(1s);
+  EXPECT_THAT(Retained(), ElementsAre(2));
+}
+
+TEST_F(LostNewShard, AVersionThatEveryHolderLacksIsNotKeptForIt) {
+  ASSERT_THAT(Retained(), ElementsAre(1, 2));
+  for (const char* name : {"s0r0", "s0r1"}) nodes[name].lost = {Saved().FindVersion(1)->manifest.identity};
+  nodes["s0r2"].running = false;
+  TestCluster::Run(3min);
+  EXPECT_THAT(Retained(), ElementsAre(1, 2));
+  nodes["s0r2"].lost = nodes["s0r0"].lost;
+  Restart("s0r2");
+  TestCluster::Run(2s);
+  EXPECT_THAT(Retained(), ElementsAre(2));
+}
+
+TEST_F(LostNewShard, OnlyAVersionThatCannotBeReadMakesRoomForARebuild) {
+  ASSERT_THAT(Retained(), ElementsAre(1, 2));
+  for (const char* name : {"s1r0", "s1r1"}) nodes[name].refusal = {Code::kNoSpace, "full"};
+  ASSERT_THAT(Publish(Replace("cure")), FailsWith(Code::kNoSpace, "full"));
+  TestCluster::Run(2s);
+  ASSERT_THAT(Retained(), ElementsAre(1, 2));
+  for (const char* name : {"s0r0", "s0r1"}) nodes[name].lost = {Saved().FindVersion(1)->manifest.identity};
+  nodes["s0r2"].running = false;
+  TestCluster::Run(4s);
+  EXPECT_THAT(Retained(), ElementsAre(2));
+}
+
 }  // namespace
 }  // namespace sheaf
