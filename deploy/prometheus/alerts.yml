@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: "Shards with no live replica: {{ $value }}"
 
+      - alert: SheafTooFewCopies
+        expr: max by (model) (sheaf_controller_model_missing_copies) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The current version of {{ $labels.model }} has too few copies: start a node with room"
+
       - alert: SheafUnderReplicated
         expr: max(sheaf_controller_under_replicated_shards and on (instance) sheaf_controller_leader == 1) > 0
         for: 15m

@@ -64,6 +64,18 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "The routers' p99 latency is above 12 ms"}
 
+  - name: a version that stays short of copies
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_controller_model_missing_copies{instance="a",model="ctr"}', values: 1x10}
+      - {series: 'sheaf_controller_model_missing_copies{instance="a",model="ads"}', values: 1x2 0x7}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: SheafTooFewCopies
+        exp_alerts:
+          - exp_labels: {severity: ticket, model: ctr}
+            exp_annotations: {summary: "The current version of ctr has too few copies: start a node with room"}
+
   - name: replication is judged by the leader alone
     interval: 1m
     input_series:

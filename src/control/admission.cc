@@ -5,12 +5,11 @@
 #include <utility>
 
 #include "control/candidate.h"
-#include "control/fitness.h"
+#include "control/holders.h"
 #include "control/hosts.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/levels.h"
-#include "control/placement.h"
 #include "control/plan_choice.h"
 #include "control/predecessor.h"
 #include "control/retention.h"
@@ -254,48 +253,6 @@ Status SeatNewShards(const Term& term, const DraftRecord& draft, Catalog& catalo
                " more spare nodes, with each shard's replicas on different machines");
 }
 
-// Rows go to the replicas. Where one cannot take them, they also go to a node that stands in for it, so that
-// the third copy needs no second transfer; first choice is whoever has the current version in its place.
-Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecord& draft) {
-  const uint32_t shards = draft.plan.shards;
-  const NodeFilter expected = [&](const std::string& name) {
-    return term.fleet.IsExpected(name) && !HasSickDisk(term, name);
-  };
-  const VersionRecord* current = catalog.Current(draft.model);
-  Holders holders(catalog.replicas.begin(), catalog.replicas.begin() + shards);
-  for (auto& names : holders) std::erase(names, "");
-  ParkingRoom room(term, draft);
-  StandIns stand_ins(catalog, holders);
-  for (uint32_t shard = 0; shard < shards; ++shard) {
-    std::vector<std::string>& names = holders[shard];
-    const NodeFilter usable = [&](const std::string& name) {
-      return expected(name) && room.Has(name, shard);
-    };
-    const auto park_on = [&](const std::string& name) {
-      names.push_back(name);
-      room.Park(name, shard);
-    };
-    if (current != nullptr && shard < current->holders.size()) {
-      const auto holds = [&](const std::string& name) {
-        return term.fleet.Holds(name, current->manifest.identity, shard);
-      };
-      for (const std::string& name : current->holders[shard]) {
-        if (CountNodes(names, holds) >= catalog.replica_count) break;
-        if (!holds(name) || Lists(names, name)) continue;
-        if (catalog.members.at(name).hosted.contains(shard) || room.Has(name, shard)) park_on(name);
-      }
-      // One that is still fetching the current version is further on than a new one.
-      for (const std::string& name : current->holders[shard]) {
-        if (CountNodes(names, expected) >= catalog.replica_count) break;
-        if (!Lists(names, name) && !catalog.members.at(name).draining && usable(name)) park_on(name);
-      }
-    }
-    if (CountNodes(names, expected) >= catalog.replica_count) continue;
-    if (const auto stand_in = stand_ins.Choose(shard, usable)) park_on(*stand_in);
-  }
-  return holders;
-}
-
 Status AssignNodes(const Term& term, Catalog& catalog, DraftRecord& draft) {
   SHEAF_TRY(SeatNewShards(term, draft, catalog));
   draft.holders = Restores(draft.kind) ? Holders(draft.plan.shards) : ChooseHolders(term, catalog, draft);
@@ -437,7 +394,7 @@ Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Stat
   if (refusal.code() != Code::kNoSpace) return refusal;
   std::string message = refusal.message() + DescribeOccupants(catalog, draft.model);
   if (AddsShards(catalog, draft))
-    message += "; with more shards or spares, new nodes could hold the full ones' shares meanwhile";
+    message += "; with more shards, or spares in more zones, new nodes could hold the full ones' shares meanwhile";
   if (draft.plan.lanes == 1) return {refusal.code(), message};
   return Error(
       refusal.code(), message, "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",

@@ -4,14 +4,15 @@
 #include <utility>
 
 #include "control/fitness.h"
+#include "control/holders.h"
 #include "control/hosts.h"
+#include "control/seating.h"
 
 namespace sheaf {
 namespace {
 
-// Counted from when every shard has two copies. Both grow with the time that those took.
+// Counted from when every shard has two copies. It grows with the time that those took.
 constexpr Duration kLagGrace = 3s;
-constexpr Duration kParkingLimit = 30s;
 // How long a shard may lack two copies while nobody is making one: enough for a node to restart. The time is
 // kept in the catalog, so that it also runs out when no leader lasts that long.
 constexpr Duration kHopelessLimit = 10s;
@@ -19,99 +20,153 @@ constexpr Duration kSealLimit = 1h;
 constexpr Duration kLongestCheckGap = 2s;
 // A search that finds no stand-in has looked at every node, and a zone's outage needs one for each shard.
 constexpr Duration kSearchInterval = 2s;
-constexpr size_t kMostStandIns = 4;
-// So many that refused are not counted among those. Each stays a holder, and so takes room in the catalog.
-constexpr uint32_t kMostRefusals = 12;
-
-bool LeavesReplicaBehind(const Status& error) {
-  return error.code() == Code::kIoError || error.code() == Code::kNoSpace;
-}
-
-// Such a node has lost its seat, but keeps its copies until the shard's replicas all have theirs.
-bool IsOutgoingReplica(const Term& term, const std::string& name, uint32_t shard) {
-  return term.catalog.members.at(name).draining ||
-         (term.unseated.contains({name, shard}) && !term.reach.UnreachedFor(name, term.fleet));
-}
+// After so many stand-ins have failed, those that look full are no longer asked.
+constexpr size_t kMostLongShots = 12;
+// So many stand-ins that stall show that the fault lies with the sources.
+constexpr uint32_t kMostStalls = 3;
 
 bool SharesMachineWithAny(const Catalog& catalog, const std::string& name,
                           const std::vector<std::string>& others) {
   return std::ranges::any_of(others, [&](const std::string& other) {
-    return !other.empty() && ShareMachine(catalog.members.at(name).node, catalog.members.at(other).node);
+    return ShareMachine(catalog.members.at(name).node, catalog.members.at(other).node);
   });
+}
+
+// How many of these holders count towards the first two copies. Replicas come first among them.
+uint32_t CountTowardsQuorum(const Term& term, const DraftRecord& draft, uint32_t shard,
+                            const std::vector<std::string>& names) {
+  const Catalog& catalog = term.catalog;
+  const std::vector<std::string>& replicas = catalog.replicas[shard];
+  const auto stands_for_replica = [&](const std::string& name) {
+    const Member& member = catalog.members.at(name);
+    if (member.draining || member.hosted.contains(shard)) return true;
+    // Two replicas must still record the version before the publisher is told.
+    const auto is_live = [&](const std::string& replica) { return term.fleet.IsExpected(replica); };
+    const VersionRecord* forerunner = ForerunnerOf(catalog, draft, shard);
+    return forerunner != nullptr && Lists(forerunner->holders[shard], name) &&
+           !term.reach.UnreachedFor(name, term.fleet) && CountNodes(replicas, is_live) >= Quorum(catalog);
+  };
+  std::vector<std::string> counted;
+  for (const std::string& name : names) {
+    if (Lists(replicas, name) || (stands_for_replica(name) && !SharesMachineWithAny(catalog, name, counted)))
+      counted.push_back(name);
+  }
+  return static_cast<uint32_t>(counted.size());
+}
+
+bool MayAwaitRepair(const DraftRecord& draft) {
+  return draft.kind != DraftKind::kRollback && draft.candidate->shard_checksums.empty();
 }
 
 }  // namespace
 
 struct DurabilityWatch::Tally {
-  uint32_t own_held = 0;
-  uint32_t own_working = 0;
-  uint32_t own_unheard = 0;  // of the working, those that have not reported on the copy
-  uint32_t own_pending = 0;  // live, and not yet counted
-  uint32_t others_held = 0;
-  uint32_t others_pending = 0;
-  uint32_t others_refused = 0;
-  uint32_t repairing = 0;            // will have the copy once a long repair has ended
-  uint32_t own_sick = 0;             // whose disks or memory refused the copy
+  // Of those that count towards the first two copies. Each includes the one before.
+  uint32_t durable = 0;
+  uint32_t under_way = 0;  // they say that they are making it
+  uint32_t possible = 0;   // they have not reported on it yet
+
+  // Of all holders.
+  uint32_t held = 0;
+  uint32_t lagging = 0;    // replicas that should have it in a moment
+  uint32_t parking = 0;    // the same of the others
+  uint32_t repairing = 0;  // will have it once a long repair has ended
+  uint32_t advancing = 0;  // of those three kinds, the ones that have neither stalled nor a sick disk
+  bool has_outrun_replica = false;
+
   Status error;                      // one holder's
   std::vector<std::string> awaited;  // the replicas that are pending
 };
 
+// A seal may make no progress that can be counted, so it gets a multiple of what the first two took.
+bool DurabilityWatch::HasStalled(const Term& term, const std::string& name, uint32_t shard) const {
+  return term.headway.StalledFor(name, shard) >
+         std::max(kLongestStall, 4 * (quorum_at_.value_or(term.now()) - started_));
+}
+
+// A listed node would go on trying, and stay unready.
+void DurabilityWatch::UnlistFailedStandIns(Term& term, DraftRecord& draft, uint32_t shard) {
+  std::vector<std::string>& holders = draft.candidate->holders[shard];
+  if (holders == term.catalog.replicas[shard]) return;
+  std::erase_if(holders, [&](const std::string& name) {
+    const CopyReport* copy = term.fleet.FindCopy(name, draft.candidate->manifest.identity, shard);
+    if (copy == nullptr || copy->state == CopyState::kHeld || Lists(term.catalog.replicas[shard], name))
+      return false;
+    if (IsRefusal(copy->error)) {
+      term.headway.NoteRefusal(name, shard);
+    } else if (HasStalled(term, name, shard)) {
+      term.headway.NoteSetback(name, term.fleet);
+      ++stalls_[shard];
+    } else {
+      return false;
+    }
+    unlisted_[shard].insert(name);
+    return true;
+  });
+}
+
 Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, const DraftRecord& draft,
                                                             uint32_t shard) const {
   const VersionRecord& candidate = *draft.candidate;
-  // Deltas, drops and rollbacks are too frequent or too urgent to wait for a long repair.
-  const bool outruns_repairs =
-      draft.kind == DraftKind::kRollback ||
-      (draft.kind == DraftKind::kPublish && draft.terms.wholes.empty() &&
-       std::ranges::count(draft.tables, ChangeKind::kReplace, &DraftTable::change) == 0);
-  Tally tally;
   const std::vector<std::string> replicas = ActingReplicas(term.catalog, candidate.holders[shard], shard);
-  std::vector<std::string> counted = replicas;
+  // Otherwise the draft fails, so that it does not hold up the rebuild that would give the shard its copies.
+  const auto may_await_base = [&](const std::string& name) {
+    const VersionRecord* base = term.catalog.FindVersion(draft.base);
+    return base != nullptr && Lists(draft.holders[shard], name) && Lists(base->holders[shard], name) &&
+           !Lists(term.catalog.replicas[shard], name) && !term.fleet.Holds(name, draft.base, shard) &&
+           HasOrIsGetting(term, name, *base, shard) && CountHeld(term, *base, shard) >= Quorum(term.catalog);
+  };
+  Tally tally;
+  std::vector<Failure> failures;
+  std::vector<std::string> held;
+  std::vector<std::string> under_way;
+  std::vector<std::string> possible;
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
-    const bool own = Lists(replicas, name);
-    const bool counts =
-        own || ((Lists(term.catalog.replicas[shard], name) || IsOutgoingReplica(term, name, shard)) &&
-                !SharesMachineWithAny(term.catalog, name, counted));
     const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
     const CopyState state = copy == nullptr ? CopyState::kWorking : copy->state;
     if (state == CopyState::kHeld) {
-      ++(counts ? tally.own_held : tally.others_held);
-      if (counts && !own) counted.push_back(name);
+      for (auto* names : {&held, &under_way, &possible}) names->push_back(name);
       continue;
     }
+    const bool own = Lists(replicas, name);
     if (state == CopyState::kFailed && !copy->error.ok()) {
+      failures.push_back({name, copy->error, copy->is_disk_failure});
       tally.error = copy->error.Within(Cat("shard ", shard, " on ", name));
-      if (own && AbortsDraft(term, shard, copy->error, copy->is_disk_failure, tally.own_sick))
-        return tally.error;
-      if (!own) ++tally.others_refused;
-      if (!own || LeavesReplicaBehind(copy->error)) continue;
+      if (!own || IsRefusal(copy->error)) continue;
     }
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
-    const bool repairing =
-        outruns_repairs && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
-    ++(repairing ? tally.repairing : own ? tally.own_pending : tally.others_pending);
-    if (counts && !sick && state == CopyState::kWorking) ++tally.own_working;
-    if (counts && !sick && copy == nullptr) ++tally.own_unheard;
+    if (!sick && (state == CopyState::kWorking || may_await_base(name))) {
+      possible.push_back(name);
+      if (copy != nullptr) under_way.push_back(name);
+    }
+    if (HasStalled(term, name, shard) || (sick && !own)) continue;
+    const bool repairing = !sick && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
+    ++(repairing ? tally.repairing : own ? tally.lagging : tally.parking);
+    if (sick) continue;
+    ++tally.advancing;
+    tally.has_outrun_replica |= own && copy != nullptr && copy->is_outrun;
   }
+  tally.held = static_cast<uint32_t>(held.size());
+  tally.durable = CountTowardsQuorum(term, draft, shard, held);
+  tally.under_way = CountTowardsQuorum(term, draft, shard, under_way);
+  tally.possible = CountTowardsQuorum(term, draft, shard, possible);
+  const Status verdict = JudgeFailures(term, candidate.holders[shard], shard, failures);
+  if (!IsRefusal(verdict) || tally.possible < Quorum(term.catalog)) SHEAF_TRY(verdict);
   return tally;
 }
 
 Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& tallies,
                                   Duration& hopeless_for) {
-  if (term.now() - started_ > kSealLimit) {
-    return Error(Code::kDeadlineExceeded, "the nodes did not finish within an hour: ", detail_);
-  }
   const uint32_t quorum = Quorum(term.catalog);
-  const auto stuck = std::ranges::find_if(
-      tallies, [&](const Tally& tally) { return tally.own_held + tally.own_working < quorum; });
+  if (term.now() - started_ > kSealLimit && std::ranges::min_element(tallies, {}, &Tally::durable)->durable < quorum)
+    return Error(Code::kDeadlineExceeded, "the nodes did not finish within an hour: ", detail_);
+  const auto stuck = std::ranges::find_if(tallies, [&](const Tally& tally) { return tally.possible < quorum; });
   if (stuck == tallies.end()) {
     hopeless_since_.reset();
-    const auto is_sure = [&](const Tally& tally) {
-      return tally.own_held + tally.own_working - tally.own_unheard >= quorum;
-    };
+    const auto is_sure = [&](const Tally& tally) { return tally.under_way >= quorum; };
     if (std::ranges::all_of(tallies, is_sure)) hopeless_for = {};
     return {};
   }
@@ -121,53 +176,81 @@ Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& ta
   *hopeless_since_ += elapsed;
   hopeless_for = std::min(hopeless_for + elapsed, kHopelessLimit);
   if (hopeless_for < kHopelessLimit) return {};
-  return Error(Code::kUnavailable, "shard ", stuck - tallies.begin(), " has ", stuck->own_held,
+  return Error(Code::kUnavailable, "shard ", stuck - tallies.begin(), " has ", stuck->durable,
                " durable replicas, and a publish needs ", quorum,
                ": the others are down, lost the rows or are still being repaired",
                stuck->error.ok() ? "" : Cat(" (", stuck->error.message(), ')'));
 }
 
-bool DurabilityWatch::SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard,
+// A node that has come to hold the version before the candidate since the draft began.
+std::optional<std::string> DurabilityWatch::FindHeir(const Term& term, const DraftRecord& draft,
+                                                     uint32_t shard, ParkingRoom& room) {
+  const VersionRecord* forerunner = ForerunnerOf(term.catalog, draft, shard);
+  if (forerunner == nullptr) return std::nullopt;
+  for (const std::string& name : forerunner->holders[shard]) {
+    if (!Lists(draft.candidate->holders[shard], name) && !unlisted_[shard].contains(name) &&
+        term.fleet.Holds(name, forerunner->manifest.identity, shard) && !HasSickDisk(term, name) &&
+        room.Has(name, shard)) {
+      return name;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> DurabilityWatch::FindStandIn(const Term& term, const VersionRecord& candidate,
+                                                        uint32_t shard, ParkingRoom& room,
+                                                        StandIns& stand_ins) {
+  if (sought_in_vain_.contains(shard) || stalls_[shard] >= kMostStalls) return std::nullopt;
+  const std::vector<std::string>& holders = candidate.holders[shard];
+  const std::set<std::string>& failed = unlisted_[shard];
+  const auto usable = [&](const std::string& name) {
+    if (Lists(holders, name)) return HasOrIsGetting(term, name, candidate, shard);
+    return !failed.contains(name) && MayTakeDuty(term, name) && room.Has(name, shard);
+  };
+  const auto promising = [&](const std::string& name) {
+    return usable(name) && (Lists(holders, name) || !LooksFull(term, name, candidate.manifest, shard));
+  };
+  // One that looks full may be about to free some memory.
+  std::optional<std::string> stand_in;
+  if (!failed.empty()) stand_in = stand_ins.Choose(shard, promising);
+  if (!stand_in && failed.size() < kMostLongShots) stand_in = stand_ins.Choose(shard, usable);
+  if (!stand_in) sought_in_vain_[shard] = term.now();
+  return stand_in;
+}
+
+bool DurabilityWatch::SecureThirdCopy(const Term& term, DraftRecord& draft, uint32_t shard,
                                       const Tally& tally, ParkingRoom& room, StandIns& stand_ins) {
   const Duration waited = quorum_at_ ? term.now() - *quorum_at_ : Duration();
   const Duration took = quorum_at_ ? *quorum_at_ - started_ : Duration();
-  const uint32_t awaited_replicas = waited < std::max(kLagGrace, took) ? tally.own_pending : 0;
-  const uint32_t wanted = term.catalog.replica_count;
-  // A further stand-in would need the whole shard too.
-  const uint32_t held = tally.own_held + tally.others_held + tally.repairing;
-  if (awaited_replicas > 0) detail_ = Cat("waiting for ", JoinNames(tally.awaited), " of shard ", shard);
-  unparked_.erase(shard);
-  if (held + awaited_replicas >= wanted) return awaited_replicas == 0;
-  if (waited > std::max(unparked_before_.contains(shard) ? kLagGrace : kParkingLimit, 4 * took)) {
-    unparked_.insert(shard);
-    return true;
-  }
+  const bool is_patient = MayAwaitRepair(draft) && !Restores(draft.kind);
+  if (waited > (is_patient ? kSealLimit : kLongestStall)) return true;
 
-  std::vector<std::string>& holders = candidate.holders[shard];
-  const size_t most_holders = wanted + kMostStandIns + std::min(tally.others_refused, kMostRefusals);
-  bool parking = tally.others_pending > 0;
-  if (held + awaited_replicas + tally.others_pending < wanted && holders.size() < most_holders &&
-      !sought_in_vain_.contains(shard)) {
-    const auto usable = [&](const std::string& name) {
-      return term.fleet.IsUp(name) && !HasSickDisk(term, name) && room.Has(name, shard);
-    };
-    const auto promising = [&](const std::string& name) {
-      return usable(name) && (Lists(holders, name) || !room.LooksFull(name, shard));
-    };
-    std::optional<std::string> stand_in;
-    if (tally.others_refused > 0) stand_in = stand_ins.Choose(shard, promising);
-    if (!stand_in) stand_in = stand_ins.Choose(shard, usable);
-    if (stand_in) {
-      term.Log("parking a copy of shard ", shard, " on ", *stand_in);
-      room.Park(*stand_in, shard);
-      holders.push_back(*std::move(stand_in));
-      parking = true;
-    } else {
-      sought_in_vain_[shard] = term.now();
-    }
+  const uint32_t wanted = term.catalog.replica_count;
+  const uint32_t lagging = waited < std::max(kLagGrace, took) ? tally.lagging : 0;
+  const bool awaits_replica = lagging > 0 || (is_patient && tally.has_outrun_replica);
+  if (awaits_replica) detail_ = Cat("waiting for ", JoinNames(tally.awaited), " of shard ", shard);
+  if (tally.held + lagging >= wanted) return !awaits_replica;
+
+  std::optional<std::string> stand_in;
+  if (const uint32_t soon = tally.held + lagging + tally.parking; soon < wanted) {
+    stand_in = FindHeir(term, draft, shard, room);
+    // Any other would need the whole shard too.
+    if (!stand_in && soon + tally.repairing < wanted)
+      stand_in = FindStandIn(term, *draft.candidate, shard, room, stand_ins);
   }
-  if (parking) detail_ = Cat("parking a copy of shard ", shard);
-  return !parking && awaited_replicas == 0;
+  if (stand_in) {
+    term.Log("parking a copy of shard ", shard, " on ", *stand_in);
+    room.Park(*stand_in, shard);
+    draft.candidate->holders[shard].push_back(*stand_in);
+  }
+  if (stand_in || tally.parking > 0) {
+    detail_ = Cat("parking a copy of shard ", shard);
+  } else if (tally.advancing > 0 && MayAwaitRepair(draft)) {
+    detail_ = Cat("waiting for a repair to give shard ", shard, " all its copies");
+  } else {
+    return !awaits_replica;
+  }
+  return false;
 }
 
 bool DurabilityWatch::SecureThirdCopies(const Term& term, DraftRecord& draft,
@@ -179,7 +262,7 @@ bool DurabilityWatch::SecureThirdCopies(const Term& term, DraftRecord& draft,
                   [&](const auto& search) { return term.now() - search.second > oldest_search; });
     bool complete = true;
     for (uint32_t shard = 0; shard < tallies.size(); ++shard)
-      complete = SecureThirdCopy(term, *draft.candidate, shard, tallies[shard], room, stand_ins) && complete;
+      complete = SecureThirdCopy(term, draft, shard, tallies[shard], room, stand_ins) && complete;
     return complete;
   };
   // A publish settles for two copies only on a fresh search.
@@ -188,7 +271,8 @@ bool DurabilityWatch::SecureThirdCopies(const Term& term, DraftRecord& draft,
 
 void DurabilityWatch::Restart(Time now) {
   DurabilityWatch next(now);
-  next.unparked_before_ = std::move(unparked_);
+  next.unlisted_ = std::move(unlisted_);
+  next.stalls_ = std::move(stalls_);
   *this = std::move(next);
 }
 
@@ -200,21 +284,23 @@ void DurabilityWatch::DiscountGap(Time now) {
   if (quorum_at_) *quorum_at_ += gap;
 }
 
-Result<bool> DurabilityWatch::Check(const Term& term, DraftRecord& draft) {
+Result<bool> DurabilityWatch::Check(Term& term, DraftRecord& draft) {
   DiscountGap(term.now());
   VersionRecord& candidate = *draft.candidate;
   std::vector<Tally> tallies;
   for (uint32_t shard = 0; shard < candidate.holders.size(); ++shard) {
     SHEAF_ASSIGN(tallies.emplace_back(), CountCopies(term, draft, shard));
+    // Until then, a host's refusal may yet abort the draft.
+    if (tallies.back().durable >= Quorum(term.catalog)) UnlistFailedStandIns(term, draft, shard);
   }
   const auto sealed = std::ranges::count_if(
-      tallies, [&](const Tally& tally) { return tally.own_held >= Quorum(term.catalog); });
+      tallies, [&](const Tally& tally) { return tally.durable >= Quorum(term.catalog); });
   const bool has_quorum = sealed == std::ssize(tallies);
   if (has_quorum && !quorum_at_) quorum_at_ = term.now();
 
   const bool complete = SecureThirdCopies(term, draft, tallies);
   if (!has_quorum) {
-    const Tally& behind = *std::ranges::min_element(tallies, {}, &Tally::own_held);
+    const Tally& behind = *std::ranges::min_element(tallies, {}, &Tally::durable);
     detail_ = Cat(sealed, " of ", tallies.size(), " shards are durable",
                   behind.awaited.empty() ? "" : "; waiting for ", JoinNames(behind.awaited),
                   behind.error.ok() ? "" : Cat(" (", behind.error.message(), ')'));
@@ -243,9 +329,24 @@ Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const V
   return shards;
 }
 
+Status JudgeFailures(const Term& term, const std::vector<std::string>& holders, uint32_t shard,
+                     const std::vector<Failure>& failures) {
+  const auto judge = [&](const std::vector<std::string>& group) -> Status {
+    uint32_t sick = 0;
+    for (const auto& [name, error, is_disk_failure] : failures) {
+      if (Lists(group, name) && AbortsDraft(term, shard, error, is_disk_failure, sick))
+        return error.Within(Cat("shard ", shard, " on ", name));
+    }
+    return {};
+  };
+  if (failures.empty()) return {};
+  const Status verdict = judge(ActingReplicas(term.catalog, holders, shard));
+  return IsRefusal(verdict) && judge(term.catalog.replicas[shard]).ok() ? Status() : verdict;
+}
+
 bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, bool is_disk_failure,
                  uint32_t& sick_replicas) {
-  if (!LeavesReplicaBehind(error))
+  if (!IsRefusal(error))
     return error.code() == Code::kInvalidArgument || error.code() == Code::kTooLarge;
   // A replica that is down would most likely lack the memory too, so it is not waited for.
   const auto is_down = [&](const std::string& name) { return !term.fleet.IsExpected(name); };

@@ -14,10 +14,12 @@
 namespace sheaf {
 
 // Watches one candidate. It is durable when, for every shard:
-//   - at least two of the shard's own replicas hold it, counting those whose seats are being moved;
-//   - so does every other live replica, unless its disk refused it or it has lagged for a grace period; and
-//   - a copy is parked for each replica that does not, unless no node will take one.
-// A holder that is in a long repair of the candidate's base is neither waited for nor stood in for.
+//   - two hold it that are the shard's replicas or hosts, or holders of the version before it;
+//   - so does every other live replica, unless it has refused or has lagged for a grace period; and
+//   - it has as many copies as the shard has replicas, unless no node is advancing towards one or will try.
+// It also waits for a replica whose repair has been outrun, since only commits can keep that from ending.
+// Rollbacks and promotions add no rows, and a candidate with its number holds up every model, so those wait
+// for half a minute at most.
 // Only reports from running processes count, so an acknowledgement lapses when its node restarts or falls
 // silent.
 class DurabilityWatch {
@@ -25,10 +27,10 @@ class DurabilityWatch {
   explicit DurabilityWatch(Time now) : started_(now), checked_at_(now) {}
 
   // Whether the draft's candidate is durable now, or why the draft must be aborted. Adds stand-ins to its
-  // holders, and keeps `hopeless_for`.
-  Result<bool> Check(const Term& term, DraftRecord& draft);
+  // holders, removes those that fail, and keeps `hopeless_for`.
+  Result<bool> Check(Term& term, DraftRecord& draft);
 
-  // For the same draft's next candidate. A third copy that was awaited in vain gets only a short grace.
+  // For the same draft's next candidate. Nodes that failed at this one are not asked again.
   void Restart(Time now);
 
   // What the last Check was waiting for.
@@ -38,10 +40,16 @@ class DurabilityWatch {
   struct Tally;
 
   void DiscountGap(Time now);
+  bool HasStalled(const Term& term, const std::string& name, uint32_t shard) const;
+  void UnlistFailedStandIns(Term& term, DraftRecord& draft, uint32_t shard);
   Result<Tally> CountCopies(const Term& term, const DraftRecord& draft, uint32_t shard) const;
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
+  std::optional<std::string> FindHeir(const Term& term, const DraftRecord& draft, uint32_t shard,
+                                      ParkingRoom& room);
+  std::optional<std::string> FindStandIn(const Term& term, const VersionRecord& candidate, uint32_t shard,
+                                         ParkingRoom& room, StandIns& stand_ins);
   // Returns whether the shard has nothing more to wait for.
-  bool SecureThirdCopy(const Term& term, VersionRecord& candidate, uint32_t shard, const Tally& tally,
+  bool SecureThirdCopy(const Term& term, DraftRecord& draft, uint32_t shard, const Tally& tally,
                        ParkingRoom& room, StandIns& stand_ins);
   // The same for all shards.
   bool SecureThirdCopies(const Term& term, DraftRecord& draft, const std::vector<Tally>& tallies);
@@ -50,14 +58,26 @@ class DurabilityWatch {
   Time checked_at_;
   std::optional<Time> quorum_at_;            // when every shard first had two copies
   std::optional<Time> hopeless_since_;       // for the time that is not yet in the draft's record
-  std::set<uint32_t> unparked_;              // the shards whose wait for a third copy has run out
-  std::set<uint32_t> unparked_before_;       // the same, for the previous candidate
+  std::map<uint32_t, std::set<std::string>> unlisted_;  // the stand-ins that failed, by shard
+  std::map<uint32_t, uint32_t> stalls_;                 // how many of those stalled
   std::map<uint32_t, Time> sought_in_vain_;  // when no node was found to stand in, by shard
   std::string detail_;
 };
 
 // The digests of a durable candidate, by shard and table. kCorrupt if two holders of a shard disagree.
 Result<std::vector<std::vector<Digest>>> AgreedDigests(const Term& term, const VersionRecord& candidate);
+
+// What one holder says of a draft, or of its candidate.
+struct Failure {
+  std::string node;
+  Status error;
+  bool is_disk_failure = false;
+};
+
+// Why the draft must be aborted, if these failures leave neither the shard's replicas nor the hosts among its
+// `holders` able to make it durable.
+Status JudgeFailures(const Term& term, const std::vector<std::string>& holders, uint32_t shard,
+                     const std::vector<Failure>& failures);
 
 // Whether a replica's failure is the draft's too. A failed disk or a lack of memory is, once the shard has
 // too few others; `sick_replicas` counts them. Other failures are repaired from peers.

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -120,8 +118,8 @@ TEST(Durability, ASecondSealAwaitsAThirdCopyUnlessTheFirstDidSoInVain) {
     FakeNode& spare = cluster.AddSlowSpare("spare");
     cluster.nodes["s0r2"].running = false;
     cluster.Run(5s);
-    const DraftRef whole = cluster.CommitFor(Cluster::Replace("whole"), 20s);
-    ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+    const DraftRef whole = cluster.CommitFor(Cluster::Replace("whole", {"b"}), 20s);
+    ASSERT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
     spare.stalled = in_vain;
     cluster.RunUntil([&] { return cluster.Saved().FindDraft(whole.id)->state == DraftState::kProposed; });
     spare.stalled = true;
@@ -130,13 +128,139 @@ TEST(Durability, ASecondSealAwaitsAThirdCopyUnlessTheFirstDidSoInVain) {
   }
 }
 
-TEST(KnownGap, ANewLeaderCountsOutgoingReplicasThatAreNotDraining) {
+TEST(Durability, ANewLeaderCountsOutgoingReplicasThatAreNotDraining) {
   Cluster cluster;
   cluster.UnseatTwo();
   cluster.Elect();
-  cluster.CommitFor(Cluster::Rollback("back", 1), 20s);
-  // Open, so this is expected to fail: journal/bugs/undrain-stops-rollbacks.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(cluster.Retained(), Contains(3)), "Retained");
+  EXPECT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
+}
+
+TEST(Durability, APublishWaitsForAThirdCopyAsLongAsThatAdvances) {
+  for (const BeginDraft& request : {Cluster::Delta(), Cluster::Replace("whole")}) {
+    for (const std::string name : {"spare", "s0r2"}) {
+      Cluster cluster;
+      cluster.nodes["s0r2"].running = false;
+      FakeNode& third = cluster.AddSlowSpare(name);
+      third.advances = true;
+      cluster.Run(5s);
+      const DraftRef draft = cluster.CommitFor(request, 2min);
+      cluster.Elect();
+      cluster.Run(1min);
+      EXPECT_EQ(cluster.Retained().back(), 2);
+      third.stalled = false;
+      ASSERT_THAT(cluster.Commit(draft), IsVersion(3));
+      EXPECT_TRUE(cluster.Holds(name, 3, 0));
+      EXPECT_EQ(cluster.Call<DraftStatus>(kGetDraft, draft)->warning, "");
+    }
+  }
+}
+
+TEST(Durability, ARollbackPassesADeltaThatWaits) {
+  Cluster cluster;
+  cluster.AddSlowSpare("s0r2").advances = true;
+  cluster.Run(5s);
+  cluster.CommitFor(Cluster::Delta(), 5s);
+  const Time start = cluster.now;
+  EXPECT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
+  EXPECT_LT(cluster.now - start, 500ms);
+}
+
+TEST(Durability, AStandInThatStallsGivesWayToAnother) {
+  Cluster cluster;
+  cluster.AddSlowSpare("a-stuck");
+  cluster.AddNode("b-sound");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(5s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  EXPECT_TRUE(cluster.Holds("b-sound", 3, 0));
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("a-stuck")));
+}
+
+TEST(Durability, AReplicaThatStallsHoldsUpOnlyOneDelta) {
+  Cluster cluster;
+  cluster.AddSlowSpare("s0r2");
+  BeginDraft delta = Cluster::Delta();
+  ASSERT_THAT(cluster.Publish(delta), IsVersion(3));
+  const Time start = cluster.now;
+  delta.key = "next";
+  ASSERT_THAT(cluster.Publish(delta), IsVersion(4));
+  EXPECT_LT(cluster.now - start, 500ms);
+}
+
+TEST(Durability, BesideThreeCopiesDeltasWaitOnlyForARepairThatTheyHaveOutrun) {
+  Cluster cluster;
+  FakeNode& successor = cluster.AddSlowSpare("spare");
+  successor.advances = true;
+  cluster.DrainAndUndrain({"s0r0"});
+  BeginDraft delta = Cluster::Delta();
+  ASSERT_THAT(cluster.Publish(delta), IsVersion(3));
+  successor.is_outrun = true;
+  delta.key = "next";
+  const DraftRef draft = cluster.CommitFor(delta, 1min);
+  EXPECT_EQ(cluster.Retained().back(), 3);
+  successor.stalled = false;
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(4));
+}
+
+TEST(Durability, APublisherHearsOfTwoCopiesAndTheThirdIsMadeOnceANodeCanTakeIt) {
+  Cluster cluster;
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  const DraftRef draft = *cluster.Write(Cluster::Delta());
+  ASSERT_THAT(cluster.Commit(draft), IsVersion(3));
+  EXPECT_THAT(cluster.Call<DraftStatus>(kGetDraft, draft)->warning,
+              testing::HasSubstr("fewer than 3 copies of shard 0"));
+  cluster.AddNode("spare");
+  cluster.Run(2s);
+  EXPECT_TRUE(cluster.Holds("spare", 3, 0));
+  EXPECT_FALSE(cluster.Holds("spare", 2, 0)) << "the silent replica has that";
+}
+
+TEST(Durability, AStandInThatRefusesIsNoHolderOfTheVersion) {
+  Cluster cluster;
+  cluster.AddNode("full").refusal = {Code::kNoSpace, "short of memory"};
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("full")));
+}
+
+TEST(Handover, ADrainingNodeThatHasYetToReportAVersionHoldsTheNextToo) {
+  Cluster cluster;
+  cluster.AddSlowSpare("spare").advances = true;
+  cluster.Run(1s);
+  ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0"}).ok());
+  cluster.nodes["s0r0"].stalled = true;
+  cluster.nodes["s0r0"].copies.erase({cluster.Saved().Current()->manifest.identity, 0});
+  cluster.Run(100ms);
+  const DraftRef draft = *cluster.Write(Cluster::Delta());
+  EXPECT_THAT(cluster.Saved().FindDraft(draft.id)->holders[0], Contains("s0r0"));
+}
+
+TEST(Handover, TheHoldersOfADraftsRowsGetItsBase) {
+  Cluster cluster;
+  const DraftRef draft = *cluster.Write(Cluster::Replace("slow"));
+  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
+  cluster.Run(1s);
+  for (const char* name : {"s0r0", "s0r1", "s0r2"})
+    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{name}).ok());
+  cluster.Run(6s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  ASSERT_THAT(cluster.Saved().Current()->holders[0], testing::SizeIs(3));
+  cluster.RunUntilProposed(draft);
+  EXPECT_THAT(cluster.Saved().FindVersion(3)->holders[0], testing::IsSupersetOf({"s0r0", "s0r1", "s0r2"}));
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.nodes["s0r0"].copies, testing::IsEmpty());
+}
+
+TEST(Handover, ADeadNodeThatWasReleasedDoesNotBecomeAHolderAgain) {
+  Cluster cluster;
+  cluster.AddNode("spare");
+  cluster.nodes["s0r0"].running = false;
+  cluster.Run(70s);
+  cluster.nodes["s0r1"].running = false;
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("s0r0")));
 }
 
 }  // namespace

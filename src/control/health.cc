@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "control/fitness.h"
+#include "control/holders.h"
 #include "control/levels.h"
 #include "control/models.h"
 #include "control/placement.h"
@@ -105,6 +106,18 @@ void CountDraftsOfDraining(const Catalog& catalog, std::map<std::string, NodeSta
   }
 }
 
+// A drain ends only when the successor has everything.
+void CountOwedToSuccessors(const Term& term, std::map<std::string, NodeStatus>& nodes) {
+  for (auto& [name, node] : nodes) {
+    if (!node.draining || node.copies > 0) continue;
+    for (const auto& [version, shard] : OwedToSuccessor(term, Shown(term), name)) {
+      ++node.copies;
+      ++node.missing_copies;
+      if (node.held_up_by.empty()) node.held_up_by = HeldUpBy(term, *version, shard);
+    }
+  }
+}
+
 std::vector<NodeStatus> DescribeNodes(const Term& term) {
   const Catalog& catalog = Shown(term);
   std::map<std::string, NodeStatus> by_name;
@@ -141,6 +154,7 @@ std::vector<NodeStatus> DescribeNodes(const Term& term) {
     }
   }
   CountDraftsOfDraining(catalog, by_name);
+  CountOwedToSuccessors(term, by_name);
   std::vector<NodeStatus> nodes;
   nodes.reserve(by_name.size());
   for (auto& [name, node] : by_name) nodes.push_back(std::move(node));

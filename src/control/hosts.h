@@ -14,8 +14,11 @@ namespace sheaf {
 bool AddsShards(const Catalog& catalog, const DraftRecord& draft);
 
 // For a rebalance to more shards, whose holders are chosen: adds hosts to them, and marks those in the
-// catalog. If some shard that needs hosts finds too few, it changes nothing.
+// catalog. If some shard that needs hosts finds too few, or finds them in only one zone, it changes nothing.
 void AddHosts(const Term& term, Catalog& catalog, DraftRecord& draft);
+
+// Whether any of the shard's `holders` is a host.
+bool IsHosted(const Catalog& catalog, const std::vector<std::string>& holders, uint32_t shard);
 
 // The nodes that a version of the shard depends on: the hosts among its `holders`, if they are enough to make
 // it durable, or else the replicas.

@@ -1,6 +1,7 @@
 #include "control/hosts.h"
 
 #include "control/test_cluster.h"
+#include "planner/sizing.h"
 
 namespace sheaf {
 namespace {
@@ -76,6 +77,52 @@ TEST_F(HostsTest, OneCopyIsNotDurable) {
     cluster_.nodes.at(name).running = false;
   }
   EXPECT_THAT(cluster_.Commit(draft), FailsWith(Code::kUnavailable, "shard 0 has 1 durable"));
+}
+
+TEST_F(HostsTest, ADeadOneIsReplaced) {
+  ASSERT_THAT(cluster_.Commit(WriteRebalance()), IsVersion(2));
+  for (const std::string& name : replicas_)
+    cluster_.nodes[name].short_of_memory_for[cluster_.Saved().Current()->manifest.identity];
+  cluster_.AddNode("spare");
+  cluster_.nodes["x"].running = false;
+  cluster_.Run(70s);
+  EXPECT_TRUE(cluster_.Holds("spare", 2, 0));
+  EXPECT_TRUE(cluster_.Saved().members.at("spare").hosted.contains(0));
+}
+
+TEST_F(HostsTest, TheirRefusalsDoNotStopARollbackThatTwoReplicasHold) {
+  ASSERT_THAT(cluster_.Commit(WriteRebalance()), IsVersion(2));
+  cluster_.nodes[replicas_[0]].running = false;
+  for (const std::string& name : replicas_)
+    cluster_.nodes[name].short_of_memory_for[cluster_.Saved().Current()->manifest.identity];
+  SetFull(false);
+  for (const char* name : {"x", "y", "z"}) cluster_.nodes[name].refusal = {Code::kNoSpace, "full"};
+  EXPECT_THAT(cluster_.Publish(TestCluster::Rollback("back", 1)), IsVersion(3));
+}
+
+// Two full shards in the zones a, b and c are doubled. Returns the zones of each old shard's hosts.
+std::vector<std::string> ZonesOfHosts(std::string_view new_zones) {
+  TestCluster cluster(2);
+  for (auto& [name, node] : cluster.nodes) node.description.info.zone = "abc"[node.description.wish->replica];
+  cluster.rows_in_next_table = 10'000'000;
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1));
+  const Manifest manifest = cluster.Saved().Current()->manifest;
+  const uint64_t share = ShardMemory(manifest.plan, manifest.tables, 0);
+  for (auto& [name, node] : cluster.nodes) node.memory_bytes = share;
+  for (size_t i = 0; i < new_zones.size(); ++i) cluster.AddNode(Cat("new", i), std::string(1, new_zones[i]));
+  for (auto& [name, node] : cluster.nodes) node.memory_limit_bytes = share + (share / 5);
+  cluster.Run(2s);
+  EXPECT_TRUE(cluster.Write(TestCluster::Rebalance("grow", 4)).ok());
+  std::vector<std::string> zones(2);
+  for (const auto& [name, member] : cluster.Saved().members) {
+    for (const uint32_t shard : member.hosted) zones.at(shard) += member.node.info.zone;
+  }
+  return zones;
+}
+
+TEST(Hosts, AreDealtTogetherAndNeverAllInOneZone) {
+  EXPECT_THAT(ZonesOfHosts("aaaabc"), UnorderedElementsAre("aab", "aac"));
+  EXPECT_THAT(ZonesOfHosts("aaaaab"), UnorderedElementsAre("", ""));
 }
 
 }  // namespace

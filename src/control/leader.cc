@@ -245,6 +245,7 @@ class Leader::Impl {
     CollectChecksums(term_);
     MaintainMembers(term_);
     MaintainHolders(term_);
+    term_.replenisher.Step(term_);
     retention_.Tick(term_);
     term_.reservations.Expire(term_);
     ForgetUnmadeModels(term_.catalog);

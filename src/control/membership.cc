@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "control/history.h"
+#include "control/holders.h"
 #include "control/placement.h"
 #include "control/seating.h"
 
@@ -24,7 +25,7 @@ NodeFilter UpNodes(const Term& term) {
 }
 
 // A node may hold a copy by a decision that etcd has lost. Listing it leads to its release in the usual way.
-// So is a released node listed again, if it still has its copy and a replica no longer has.
+// So is a released node listed again, if it is up with its copy and a replica no longer has.
 void RegisterStrayCopies(const Term& term, Catalog& catalog) {
   for (VersionRecord& version : catalog.versions) {
     for (const auto& [name, node] : term.fleet.nodes()) {
@@ -39,7 +40,7 @@ void RegisterStrayCopies(const Term& term, Catalog& catalog) {
         };
         std::vector<std::string>& released = version.released[copy.shard];
         const bool is_wanted = Lists(released, name)
-                                   ? !std::ranges::all_of(catalog.replicas[copy.shard], holds_it)
+                                   ? term.fleet.IsUp(name) && !std::ranges::all_of(catalog.replicas[copy.shard], holds_it)
                                    : copy.state == CopyState::kHeld;
         if (!is_wanted) continue;
         std::erase(released, name);
@@ -112,13 +113,14 @@ void FitSeatsToPlans(Catalog& catalog) {
 // Whether every replica of the shard is up and has the version, by a report that follows the newest saved
 // catalog. An older report could be of a copy that its node has since been told to delete. The seats must be
 // the saved ones too, since a save that is under way may release a node that has just been seated again.
+// A reserved replica counts as stopped.
 bool ReplicasHold(const Term& term, const Uid& identity, uint32_t shard) {
   const VersionRecord* saved = term.saved ? term.saved->FindVersion(identity) : nullptr;
   if (saved == nullptr || term.saved->replicas[shard] != term.catalog.replicas[shard]) return false;
   return std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
     return Lists(saved->holders[shard], name) && term.fleet.Holds(name, identity, shard) &&
            term.fleet.LiveReport(name)->known == term.saved->stamp && term.reach.Answers(name, term.fleet) &&
-           !IsStoringSeat(term, name);
+           !IsStoringSeat(term, name) && !term.catalog.reservations.contains(name);
   });
 }
 
@@ -161,7 +163,11 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
       const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
       const bool leaves_nothing =
           term.catalog.members.at(name).draining && copy != nullptr && copy->state == CopyState::kLacking;
-      if (!is_replicated && !leaves_nothing) return false;
+      // It would go on trying, and stay unready. With no other copy, its disk may have the last.
+      const bool refused = copy != nullptr && copy->state == CopyState::kFailed && IsRefusal(copy->error) &&
+                           CountHeld(term, version, shard) > 0;
+      if (refused) term.headway.NoteRefusal(name, shard);
+      if (!is_replicated && !leaves_nothing && !refused) return false;
       term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
       version.released[shard].push_back(name);
       return true;
@@ -211,9 +217,17 @@ void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint
   idle.erase(*spare);
   term.Log(*spare, " stands in for a silent replica of shard ", shard);
   for (VersionRecord& version : catalog.versions) {
-    if (shard >= version.holders.size() || Lists(version.holders[shard], *spare)) continue;
-    version.holders[shard].push_back(*spare);
-    std::erase(version.released[shard], *spare);
+    if (shard < version.holders.size()) AddHolder(version, shard, *spare);
+  }
+}
+
+void ReviewHandovers(Term& term) {
+  for (const auto& [name, member] : term.catalog.members) {
+    if (member.draining && term.fleet.InElectionGrace()) {
+      term.handovers.try_emplace(name);
+    } else if (!member.draining || OwedToSuccessor(term, term.catalog, name).empty()) {
+      term.handovers.erase(name);
+    }
   }
 }
 
@@ -246,6 +260,7 @@ Status Drain(Term& term, const std::string& name) {
     const auto spare = ChooseSuccessor(term, seat->second);
     if (!spare) return NoSpare(seat->second.shard, name);
     Reseat(term, seat->second, *spare, "is draining");
+    term.handovers[name] = seat->second;
   }
   if (!std::exchange(term.catalog.members.at(name).draining, true))
     RecordEvent(term, term.catalog, {.action = "drain", .detail = name});
@@ -307,7 +322,7 @@ void AddRepairs(Term& term, Catalog& catalog) {
   RegisterRouters(term, catalog);
   const std::set<std::string> busy = NodesWithDuties(catalog);
   std::set<std::string> idle;
-  for (const NodeDescription* spare : Spares(catalog, SoundNodes(term))) {
+  for (const NodeDescription* spare : Spares(catalog, std::bind_front(MayTakeDuty, std::cref(term)))) {
     if (!busy.contains(spare->info.name)) idle.insert(spare->info.name);
   }
   for (const VersionRecord& version : std::views::reverse(catalog.versions)) {
@@ -322,9 +337,11 @@ void MaintainMembers(Term& term) {
   RegisterStrayCopies(term, catalog);
   RegisterRouters(term, catalog);
   if (catalog.stamp.cluster.empty()) return DealAllSeats(term, catalog);
+  term.headway.Review(catalog, term.fleet);
   FitSeatsToPlans(catalog);
   FillSeats(term, catalog);
   ReplaceUnfit(term);
+  ReviewHandovers(term);
   term.spreader.Step(term, [&](uint32_t shard) { return IsSettled(term, shard); });
 }
 
@@ -342,8 +359,6 @@ void MaintainHolders(Term& term) {
              Lists(term.catalog.replicas[shard], member.first);
     });
   }
-  std::erase_if(term.unseated,
-                [&](const auto& entry) { return IsReleased(term.catalog, entry.first, entry.second); });
 }
 
 Status ApplyNodeChange(Term& term, const ChangeNode& request) {
@@ -359,6 +374,7 @@ Status ApplyNodeChange(Term& term, const ChangeNode& request) {
     case NodeAction::kDrain:
       return Drain(term, request.node);
     case NodeAction::kUndrain:
+      term.headway.ForgetSetback(request.node);
       if (!std::exchange(member->second.draining, false)) return {};
       RecordEvent(term, term.catalog, {.action = "undrain", .detail = request.node});
       return {};

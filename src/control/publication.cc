@@ -7,7 +7,7 @@
 #include "control/candidate.h"
 #include "control/grace.h"
 #include "control/history.h"
-#include "control/hosts.h"
+#include "control/holders.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/plan_choice.h"
@@ -291,17 +291,16 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
 Status Publication::CheckReservations(const DraftRecord& draft) {
   bool all_answered = true;
   for (uint32_t shard = 0; shard < draft.holders.size(); ++shard) {
-    uint32_t sick_replicas = 0;
+    std::vector<Failure> failures;
     for (const std::string& name : draft.holders[shard]) {
       const DraftReport* report = term_.fleet.FindDraft(name, draft.id, shard);
       if (report == nullptr) {
         all_answered = all_answered && !term_.fleet.IsExpected(name);
-      } else if (!report->error.ok() &&
-                 Lists(ActingReplicas(term_.catalog, draft.holders[shard], shard), name) &&
-                 AbortsDraft(term_, shard, report->error, report->is_disk_failure, sick_replicas)) {
-        return AdviseOnRoom(term_.catalog, draft, report->error.Within(Cat("shard ", shard, " on ", name)));
+      } else if (!report->error.ok()) {
+        failures.push_back({name, report->error, report->is_disk_failure});
       }
     }
+    SHEAF_TRY(AdviseOnRoom(term_.catalog, draft, JudgeFailures(term_, draft.holders[shard], shard, failures)));
   }
   Progress& progress = ProgressOf(draft);
   if (all_answered || term_.now() - progress.began > kReservationGrace) progress.reserving = false;
@@ -366,6 +365,7 @@ Status Publication::StartSealing(DraftRecord& draft) {
   AssignNumber(catalog, draft, candidate);
   draft.candidate = std::move(candidate);
   draft.base = composed.base;
+  JoinBase(term_, draft);
   if (draft.state == DraftState::kWriting) draft.state = DraftState::kSealing;
   if (auto& watch = ProgressOf(draft).watch) {
     watch->Restart(term_.now());

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "control/fitness.h"
+#include "control/holders.h"
 #include "control/hosts.h"
 #include "control/publication.h"
 #include "control/retry_keys.h"
@@ -154,6 +155,7 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.phase = aborted ? DraftPhase::kAborted : DraftPhase::kPublished;
   status.number = outcome.number;
   status.error = outcome.error;
+  status.warning = DescribeMissingCopies(term_, outcome.number);
   if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
   if (auto detail = AwaitRequirement(outcome.number)) {
     status.phase = DraftPhase::kWarming;

@@ -113,7 +113,7 @@ TEST(Publication, WaitsForASlowLiveReplicaButNotForEver) {
   EXPECT_THAT(cluster.Saved().Current()->holders[0], SizeIs(4));
 }
 
-TEST(Publication, DeltasDoNotWaitForALongRepairAndStayWithTheNodeThatIsMakingIt) {
+TEST(Publication, RollbacksDoNotWaitForALongRepairAndStayWithTheNodeThatIsMakingIt) {
   for (const bool by_stand_in : {false, true}) {
     TestCluster cluster;
     ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
@@ -123,7 +123,7 @@ TEST(Publication, DeltasDoNotWaitForALongRepairAndStayWithTheNodeThatIsMakingIt)
     cluster.Run(5s);
     for (uint64_t number = 2; number < 5; ++number) {
       const Time start = cluster.now;
-      ASSERT_THAT(cluster.Publish(Patch(Cat("delta", number), "a")), IsVersion(number));
+      ASSERT_THAT(cluster.Publish(TestCluster::Rollback(Cat("back", number), number - 1)), IsVersion(number));
       EXPECT_LT(cluster.now - start, 500ms);
       const std::vector<std::string> holders = cluster.Saved().Current()->holders[0];
       EXPECT_THAT(holders, SizeIs(by_stand_in ? 4 : 3));
@@ -148,19 +148,6 @@ TEST(Publication, APublishOfAWholeTableWaitsForAStandInThatIsFetchingTheOthers) 
   spare.stalled = false;
   ASSERT_THAT(cluster.Commit(draft), IsVersion(2));
   EXPECT_TRUE(cluster.Holds("spare", 2, 0));
-}
-
-TEST(Publication, ADeltaDuringALongRepairHasThreeCopies) {
-  TestCluster cluster(1);
-  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-  FakeNode& spare = cluster.AddNode("spare");
-  spare.stalled = spare.repairing = true;
-  cluster.nodes["s0r2"].running = false;
-  cluster.Run(5s);
-  ASSERT_THAT(cluster.Publish({.key = "two", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}),
-              IsVersion(2));
-  // Open, so this is expected to fail: journal/bugs/whole-table-settles-for-two.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.Holds("spare", 2, 0)), "spare");
 }
 
 TEST(Publication, TimeWithoutProofDoesNotCountAgainstTheThirdCopy) {
@@ -265,7 +252,8 @@ TEST(Publication, ADrainingReplicaCountsUntilItsSpareHasTheRowsUnlessTheyShareAM
     ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
     FakeNode& spare = cluster.AddNode("spare");
     if (same_machine) spare.description.machine = "s0r0";
-    spare.stalled = spare.repairing = true;
+    FakeNode& slow = same_machine ? cluster.nodes["s0r2"] : spare;
+    slow.stalled = slow.repairing = true;
     cluster.Run(1s);
     ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0", NodeAction::kDrain}).ok());
     cluster.nodes["s0r1"].running = false;

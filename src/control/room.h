@@ -16,18 +16,20 @@ namespace sheaf {
 // kNoSpace if too many `replicas` of some shard could not reserve the draft's rows now.
 Status CheckRoom(const Term& term, const DraftRecord& draft, const Holders& replicas);
 
-// Which nodes can park a copy for a draft, and still keep and rebuild their own shards. It adds the memory up
-// when it is first asked, so it is for one decision, during which the term and the draft change only by Park.
+// Whether the node, beside all that it holds or is to fetch, has too little memory for a shard that it lacks.
+bool LooksFull(const Term& term, const std::string& node, const Manifest& manifest, uint32_t shard);
+
+// Which nodes can park a copy, and still keep and rebuild their own shards. It adds the memory up when it is
+// first asked, so it is for one decision, during which the term and the draft change only by Park.
 class ParkingRoom {
  public:
-  ParkingRoom(const Term& term, const DraftRecord& draft) : term_(term), draft_(draft) {}
+  ParkingRoom(const Term& term, const DraftRecord& draft) : term_(term), draft_(&draft) {}
+  // For a published version.
+  explicit ParkingRoom(const Term& term) : term_(term) {}
 
   bool Has(const std::string& node, uint32_t shard);
-  // The node has become a holder of the draft's shard.
+  // The node has become a holder of the shard.
   void Park(const std::string& node, uint32_t shard) { loads_[node].incoming.insert(shard); }
-  // Whether the node last reported too little free memory for the shard of the draft's candidate, which must
-  // exist.
-  bool LooksFull(const std::string& node, uint32_t shard) const;
 
  private:
   struct Load {
@@ -37,11 +39,15 @@ class ParkingRoom {
   };
 
   void Survey();
+  uint64_t WrittenBytes(uint32_t shard) const;
 
   const Term& term_;
-  const DraftRecord& draft_;
+  const DraftRecord* draft_ = nullptr;
+  bool replaces_ = false;  // the draft replaces some table
   std::vector<uint64_t> shares_;     // by shard: the sum of each model's largest version or draft
   std::vector<uint64_t> set_aside_;  // by shard: the sum of the pinned and held contents
+  std::vector<uint64_t> rebuilt_;    // by shard: what those take at least, once their tables are rebuilt
+  std::vector<uint64_t> retained_;   // by shard: what all retained versions take at least
   std::map<std::string, Load> loads_;
 };
 

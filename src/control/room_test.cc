@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/test_cluster.h"
 #include "planner/sizing.h"
 
@@ -127,22 +125,29 @@ TEST(ParkingForAZone, CountsEveryShardThatOneDraftBringsANode) {
   }
 }
 
-using ParkingKnownGap = Parking;
-
-TEST_F(ParkingKnownGap, GoesOnAfterSixteenRefusalsByNodesThatReportRoom) {
+TEST_F(Parking, GoesOnAfterSixteenRefusalsByNodesThatReportRoom) {
   AddSparesThatRefuse(16, /*used=*/0);
   LoseReplica();
-  const int copies = Publish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 3), "copies");
+  EXPECT_EQ(Publish(), 3);
 }
 
 // The second rebuild from here needs four shares, beside the parked copy of version 2.
-TEST_F(ParkingKnownGap, LeavesRoomForAPinnedVersionThatIsStillAmongTheNewest) {
+TEST_F(Parking, LeavesRoomForAPinnedVersionThatIsStillAmongTheNewest) {
   PinFirst();
   SetAllShares(1, 4.4);
   LoseReplica();
-  const int copies = Publish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copies, 2), "copies");
+  EXPECT_EQ(Publish(), 2);
+}
+
+TEST_F(Parking, ANodeThatHasTheBaseIsChargedOnlyForWhatTheDraftWrites) {
+  LoseReplica();
+  SetAllShares(1, 4.4);
+  ASSERT_EQ(Publish(ChangeKind::kPatch), 3);
+  const std::string stand_in = cluster_.Saved().Current()->holders[0].back();
+  BeginDraft small = TestCluster::Replace("small", {"b"});
+  small.tables[0].upserts = cluster_.rows_in_next_table = 100;
+  ASSERT_THAT(cluster_.Publish(small), IsVersion(3));
+  EXPECT_TRUE(cluster_.Holds(stand_in, 3, 0));
 }
 
 }  // namespace

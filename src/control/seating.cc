@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <memory>
 #include <set>
 
 #include "control/candidate.h"
@@ -75,6 +76,34 @@ uint64_t NeededMemory(const Term& term, const Catalog& catalog, uint32_t shard) 
   return ShareOf(catalog, shard);
 }
 
+// The shards that nodes hold without a seat there.
+class ParkedShards {
+ public:
+  explicit ParkedShards(const Catalog& catalog) {
+    for (const VersionRecord& version : catalog.versions) {
+      for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+        for (const std::string& name : version.holders[shard]) {
+          if (!Lists(catalog.replicas[shard], name) && !bytes_[name].contains(shard))
+            bytes_[name][shard] = ShareOf(catalog, shard);
+        }
+      }
+    }
+  }
+
+  // A live node's limit, less those shards but `own`.
+  uint64_t MemoryBeside(const Term& term, const std::string& name,
+                        std::optional<uint32_t> own = std::nullopt) const {
+    uint64_t left = MemoryOf(term, name);
+    if (const auto parked = bytes_.find(name); parked != bytes_.end()) {
+      for (const auto& [shard, bytes] : parked->second) left -= shard == own ? 0 : std::min(left, bytes);
+    }
+    return left;
+  }
+
+ private:
+  std::map<std::string, std::map<uint32_t, uint64_t>> bytes_;
+};
+
 // For each share: room to rebuild it beside the kept versions, to hold it twice, and once. Then none.
 MemorySteps StepsFor(const Term& term, std::initializer_list<uint64_t> shares) {
   const uint32_t kept = std::max(term.catalog.keep_versions, term.options.keep_contents);
@@ -83,23 +112,22 @@ MemorySteps StepsFor(const Term& term, std::initializer_list<uint64_t> shares) {
   return steps;
 }
 
-// The least memory that is as good as the replicas': nearly as much, and on no lower step.
-uint64_t MemoryLikeReplicas(const Term& term, uint32_t shard) {
-  const uint64_t least =
-      LeastOfReplicas(term, term.catalog, shard, &NodeUsage::memory_limit_bytes).value_or(0);
-  const MemorySteps steps = StepsFor(term, {ShareOf(term.catalog, shard)});
-  return std::max(least - least / kEqualLimitParts, *steps.lower_bound(least));
+uint64_t LeastLimitOfReplicas(const Term& term, uint32_t shard) {
+  return LeastOfReplicas(term, term.catalog, shard, &NodeUsage::memory_limit_bytes).value_or(0);
 }
 
-// The sound nodes that reach each step, and then all live ones.
+// The nodes that may take a duty and reach each step, and then all live ones that are not about to stop.
 std::vector<NodeFilter> TiersByMemory(const Term& term, const MemorySteps& steps) {
   std::vector<NodeFilter> tiers;
+  const auto parked = std::make_shared<const ParkedShards>(term.catalog);
   for (const uint64_t bytes : steps) {
-    tiers.emplace_back([&term, bytes](const std::string& name) {
-      return IsSound(term, name) && MemoryOf(term, name) >= bytes;
+    tiers.emplace_back([&term, parked, bytes](const std::string& name) {
+      return MayTakeDuty(term, name) && !term.headway.HadSetback(name) && parked->MemoryBeside(term, name) >= bytes;
     });
   }
-  tiers.emplace_back([&term](const std::string& name) { return term.fleet.IsUp(name); });
+  tiers.emplace_back([&term](const std::string& name) {
+    return term.fleet.IsUp(name) && !term.catalog.reservations.contains(name);
+  });
   return tiers;
 }
 
@@ -108,6 +136,7 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
   struct Needs {
     uint64_t least_bytes = 0;
     MemorySteps steps;
+    uint64_t replicas_bytes = 0;
   };
   struct Means {
     uint64_t bytes = 0;
@@ -115,14 +144,13 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
   };
   const Catalog& catalog = term.catalog;
   const Nodes spares =
-      Spares(catalog, [&](const std::string& name) { return name != except && IsSound(term, name); });
+      Spares(catalog, [&](const std::string& name) { return name != except && MayTakeDuty(term, name); });
   if (spares.empty()) return {};
   std::map<uint32_t, Needs> needs;
   const uint64_t even_share = EvenShare(catalog);
   for (const auto [shard, replica] : seats) {
     needs[shard] = {NeededMemory(term, catalog, shard),
-                    StepsFor(term, {ShareOf(catalog, shard), even_share})};
-    needs[shard].steps.insert(MemoryLikeReplicas(term, shard));
+                    StepsFor(term, {ShareOf(catalog, shard), even_share}), LeastLimitOfReplicas(term, shard)};
   }
   std::vector<Means> means;
   for (const NodeDescription* spare : spares) {
@@ -131,15 +159,18 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
       if (copy.state == CopyState::kHeld) means.back().held_shards.insert(copy.shard);
     }
   }
+  const ParkedShards parked(catalog);
   return Deal(catalog, seats, spares, [&](size_t node, uint32_t shard) -> std::optional<Merit> {
     const NodeDescription& spare = *spares[node];
-    const auto& [least_bytes, steps] = needs.at(shard);
+    const std::string& name = spare.info.name;
+    const auto& [least_bytes, steps, replicas_bytes] = needs.at(shard);
     const bool has_copy = means[node].held_shards.contains(shard);
-    if (means[node].bytes < least_bytes && !(has_copy && HoldsAll(term, catalog, spare.info.name, shard)))
-      return std::nullopt;
-    const auto tier =
-        static_cast<uint32_t>(std::distance(steps.begin(), steps.lower_bound(means[node].bytes)));
-    return Merit{tier, has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U};
+    const bool has_all = has_copy && HoldsAll(term, catalog, name, shard);
+    if (!has_all && parked.MemoryBeside(term, name, shard) < least_bytes) return std::nullopt;
+    const auto step = !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].bytes);
+    const uint32_t claim = has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U;
+    const bool is_smaller = means[node].bytes < replicas_bytes - (replicas_bytes / kEqualLimitParts);
+    return Merit{static_cast<uint32_t>(std::distance(steps.begin(), step)), claim + (is_smaller ? 4 : 0)};
   });
 }
 
@@ -153,8 +184,11 @@ size_t CountShardsInUse(const Catalog& catalog) {
 
 }  // namespace
 
-NodeFilter SoundNodes(const Term& term) {
-  return [&term](const std::string& name) { return IsSound(term, name); };
+bool MayTakeDuty(const Term& term, const std::string& name) {
+  const auto member = term.catalog.members.find(name);
+  const bool is_draining = member != term.catalog.members.end() && member->second.draining;
+  return IsSound(term, name) && !is_draining && !term.catalog.reservations.contains(name) &&
+         !term.headway.HadSetbackLately(name);
 }
 
 uint64_t MemoryOf(const Term& term, const std::string& name) {
@@ -163,8 +197,8 @@ uint64_t MemoryOf(const Term& term, const std::string& name) {
 }
 
 uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard) {
-  const uint64_t alike = MemoryLikeReplicas(term, shard);
-  return std::max(alike, NeededMemory(term, term.catalog, shard));
+  const MemorySteps steps = StepsFor(term, {ShareOf(term.catalog, shard)});
+  return std::max(*steps.lower_bound(LeastLimitOfReplicas(term, shard)), NeededMemory(term, term.catalog, shard));
 }
 
 uint64_t MemoryToRebuild(const Term& term, uint32_t shard) {
@@ -204,7 +238,8 @@ void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view wh
   RecordEvent(term, term.catalog,
               {.action = "move",
                .detail = Cat(spare, " takes over shard ", seat.shard, " from ", name, ", which ", why)});
-  term.unseated.emplace(name, seat.shard);
+  if (HasSickDisk(term, name) || term.headway.SurelyStalledFor(name, seat.shard) > kLongestStall)
+    term.headway.NoteSetback(name, term.fleet);
   term.takeovers.erase(name);
   term.takeovers[spare] = term.now();
   name = spare;
@@ -227,8 +262,11 @@ std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t sh
   if (!term.fleet.IsUp(name)) return {};
   if (const auto unreached_for = term.reach.UnreachedFor(name, term.fleet))
     return *unreached_for > term.options.replace_after ? "does not answer at its address" : "";
-  if (!HasSickDisk(term, name))
-    return IsFitFor(term, term.catalog, name, shard) ? "" : "has too little memory";
+  if (!HasSickDisk(term, name)) {
+    if (!IsFitFor(term, term.catalog, name, shard)) return "has too little memory";
+    const Duration patience = std::max(term.options.replace_after, kLongestStall);
+    return term.headway.SurelyStalledFor(name, shard) > patience ? "gets no rows from its peers" : "";
+  }
   // If the other replicas' disks are full too, so would a spare's be.
   const auto is_sound = [&](const std::string& other) { return IsSound(term, other); };
   const bool is_alone = CountNodes(term.catalog.replicas[shard], is_sound) >= Quorum(term.catalog);

@@ -11,12 +11,13 @@
 
 namespace sheaf {
 
-// Those that are up, have a sound disk, and answer at their address.
-NodeFilter SoundNodes(const Term& term);
+// The one test for any new duty: a seat, a parked or hosted copy, or a vote. The node is up, has a sound disk, answers at its address, is neither
+// draining nor reserved, and has not just failed at another. Whether it has the room depends on the duty.
+bool MayTakeDuty(const Term& term, const std::string& name);
 
 // The limit of a live node.
 uint64_t MemoryOf(const Term& term, const std::string& name);
-// The least with which a node serves the shard as well as its replicas do.
+// The least with which a node can hold the shard, and rebuild it if its replicas can.
 uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard);
 // What the shard takes while it is rebuilt beside its retained versions.
 uint64_t MemoryToRebuild(const Term& term, uint32_t shard);
@@ -27,8 +28,8 @@ bool IsFitFor(const Term& term, const Catalog& catalog, const std::string& name,
 // Every choice of a node for a seat ranks sound spares alike: first those with the memory to rebuild the
 // shard, then to hold it twice, then once.
 
-// The best fit spare other than `except`. About as much memory as the replicas have is one more rank. Of
-// those that spread the shard equally, one that already holds it comes first.
+// The best fit spare other than `except`, with room beside what it parks. Of those that spread the shard
+// equally, one about as large as the replicas comes first, and then one that already holds it.
 std::optional<std::string> ChooseSuccessor(const Term& term, Seat seat, const std::string& except = "");
 
 // Fills vacant seats with live spares, the sound ones first. Shards that hold nothing yet are then dealt
@@ -48,7 +49,7 @@ bool HasJustMoved(const Term& term, uint32_t shard);
 // release's node, only the leader that moved the seat can tell.
 bool IsStoringSeat(const Term& term, const std::string& name);
 
-// Empty if the replica may stay: it has not stayed silent or sick, and is not too small.
+// Empty if the replica may stay: it has not stayed silent, sick or stalled, and is not too small.
 std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t shard);
 
 // Gives the seats of unfit replicas to spares.

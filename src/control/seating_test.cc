@@ -31,6 +31,7 @@ TEST(Seating, ASpareThatIsTooSmallGetsNoSeatAndOneAsLargeAsTheReplicasComesFirst
   TestCluster cluster(1);
   PublishTenMebibytes(cluster);
   cluster.AddNode("a-small").memory_limit_bytes = 9 * kMebibyte;
+  cluster.nodes["a-small"].short_of_memory_for[cluster.Saved().Current()->manifest.identity];
   cluster.Run(2s);
   EXPECT_THAT(Drain(cluster, "s0r0"), FailsWith(Code::kConflict, "no spare"));
   cluster.nodes["s0r0"].running = false;
@@ -391,13 +392,22 @@ TEST_F(SpareSizes, OneSmallReplicaDoesNotLetInAnother) {
   EXPECT_EQ(Saved().replicas[0][0], "b");
 }
 
-TEST_F(SpareSizes, ReplicasOnOneMachineMoveApartOnlyToASpareOfAboutTheirSize) {
+TEST_F(SpareSizes, ReplicasOnOneMachineMoveApartToAnySpareThatCanRebuild) {
   nodes["s0r0"].description.wish.reset();
   nodes["s0r0"].description.machine = "s0r1";
-  AddSpare("a", 3 * share_);
+  AddSpare("a", 2 * share_);
   EXPECT_EQ(Saved().replicas[0][0], "s0r0");
-  AddSpare("b", 100 * share_ - 4096);
+  AddSpare("b", 3 * share_);
   EXPECT_EQ(Saved().replicas[0][0], "b");
+}
+
+TEST_F(SpareSizes, AZoneComesBeforeMemoryThatTheShardDoesNotNeed) {
+  for (auto& [name, node] : nodes) node.description.info.zone = name;
+  AddNode("large", "s0r0").memory_limit_bytes = 100 * share_;
+  AddNode("smaller", "s0r1").memory_limit_bytes = 90 * share_;
+  TestCluster::Run(2s);
+  ASSERT_TRUE(Drain(*this, "s0r1").ok());
+  EXPECT_EQ(Saved().replicas[0][1], "smaller");
 }
 
 TEST_F(SpareSizes, ReplicasDoNotMoveApartAtThePriceOfRebuilds) {
@@ -470,6 +480,107 @@ TEST(Drain, ANewLeaderWaitsForThatToo) {
   spare.stores_catalog = true;
   cluster.Run(3s);
   EXPECT_FALSE(cluster.Holds("s0r0", 1, 0)) << "an old replica's disk holds nothing up";
+}
+
+Result<Empty> Reserve(TestCluster& cluster, const std::vector<std::string>& names) {
+  return cluster.Call<Empty>(kReserveStop, ReserveStop{.holder = "job", .nodes = names, .lasts = 10min});
+}
+
+TEST(ReservedSpares, GetNoSeatAndNoCopy) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
+  cluster.Run(2s);
+  ASSERT_TRUE(Reserve(cluster, {"x", "y", "z"}).ok());
+  EXPECT_THAT(Drain(cluster, "s0r0"), FailsWith(Code::kConflict, "no spare"));
+  EXPECT_THAT(cluster.Publish(TestCluster::Rebalance("grow", 2)), FailsWith(Code::kConflict, "3 more spare"));
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(70s);
+  ASSERT_TRUE(cluster.Publish(Replace("two")).ok());
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], ElementsAre("s0r0", "s0r1", "s0r2"));
+}
+
+TEST(Drain, AReservedSuccessorReleasesNobody) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("spare").stalled = true;
+  cluster.Run(2s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  cluster.Run(2s);
+  ASSERT_TRUE(Reserve(cluster, {"spare"}).ok());
+  cluster.nodes["spare"].stalled = false;
+  cluster.Run(5s);
+  EXPECT_TRUE(cluster.Holds("s0r0", 1, 0));
+  ASSERT_TRUE(Reserve(cluster, {}).ok());
+  cluster.Run(2s);
+  EXPECT_FALSE(cluster.Holds("s0r0", 1, 0));
+}
+
+TEST(Seating, ASeatThatWasLostForADiskIsNotGivenBackUntilItsNodeRestarts) {
+  TestCluster cluster(1);
+  for (auto& [name, node] : cluster.nodes) node.description.info.zone = name;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  cluster.AddNode("spare", "s0r0");
+  FakeNode& full = cluster.nodes["s0r2"];
+  full.refusal = {Code::kNoSpace, "the disk is full", Reason::kDiskFull};
+  full.disk_failing_for = 1h;
+  cluster.Run(3s);
+  full.refusal = {};
+  cluster.Run(3min);
+  EXPECT_EQ(cluster.Saved().replicas[0][2], "spare");
+  cluster.Restart("s0r2");
+  cluster.Run(3s);
+  EXPECT_EQ(cluster.Saved().replicas[0][2], "s0r2");
+}
+
+TEST(Seating, ASuccessorKeepsItsSeatOnlyWhileItsRepairAdvances) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  FakeNode& first = cluster.AddNode("first");
+  first.stalled = first.advances = true;
+  cluster.Run(2s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  cluster.AddNode("second");
+  cluster.Run(2min);
+  EXPECT_EQ(cluster.Saved().replicas[0][0], "first");
+  first.advances = false;
+  cluster.Run(65s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], ElementsAre("second", "s0r1", "s0r2"));
+}
+
+TEST(Seating, ASpareGetsNoSeatThatDoesNotFitBesideWhatItParks) {
+  TestCluster cluster(2);
+  cluster.rows_in_next_table = 10'000'000;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const Manifest manifest = cluster.Saved().Current()->manifest;
+  const uint64_t share = ShardMemory(manifest.plan, manifest.tables, 0);
+  for (auto& [name, node] : cluster.nodes) node.memory_bytes = share;
+  cluster.AddNode("spare").memory_limit_bytes = 3 * share / 2;
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_THAT(Drain(cluster, "s1r0"), FailsWith(Code::kConflict, "no spare"));
+  EXPECT_TRUE(Drain(cluster, "s0r2").ok());
+}
+
+TEST(Drain, OfADeadNodeEndsOnlyWhenItsSuccessorHasEverything) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  FakeNode& spare = cluster.AddNode("spare");
+  spare.stalled = spare.repairing = spare.advances = true;
+  cluster.nodes["s0r0"].running = false;
+  cluster.Run(3s);
+  ASSERT_TRUE(Drain(cluster, "s0r0").ok());
+  ASSERT_THAT(cluster.Publish(TestCluster::Rollback("again", 1)), IsVersion(2));
+  cluster.Run(15s);
+  ASSERT_THAT(cluster.Retained(), ElementsAre(2));
+  EXPECT_EQ(StatusOf(cluster, "s0r0").copies, 1U);
+  cluster.Elect();
+  cluster.Run(10s);
+  EXPECT_EQ(StatusOf(cluster, "s0r0").copies, 1U);
+  spare.stalled = false;
+  cluster.Run(1s);
+  EXPECT_EQ(StatusOf(cluster, "s0r0").copies, 0U);
 }
 
 }  // namespace

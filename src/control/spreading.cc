@@ -57,10 +57,17 @@ bool IsAnyCrowded(const Catalog& catalog) {
   });
 }
 
-// A seat that was asked for stays. So do the sound replicas of a shard that has an unsound one.
+// A sound replica gives way to no node that has failed at a duty since it started.
+Nodes WillingSpares(const Term& term) {
+  return Spares(term.catalog, [&](const std::string& name) {
+    return MayTakeDuty(term, name) && !term.headway.HadSetback(name);
+  });
+}
+
+// A seat that was asked for stays. So do the sound replicas of a shard that has an unsound or reserved one.
 Problem Pose(const Term& term) {
   const Catalog& catalog = term.catalog;
-  const Nodes spares = Spares(catalog, SoundNodes(term));
+  const Nodes spares = WillingSpares(term);
   std::set<std::string> unfit;
   for (uint32_t shard = 0; shard < catalog.replicas.size() && !spares.empty(); ++shard) {
     for (const std::string& name : catalog.replicas[shard]) {
@@ -72,7 +79,7 @@ Problem Pose(const Term& term) {
   for (uint32_t shard = 0; shard < catalog.replicas.size(); ++shard) {
     const std::vector<std::string>& names = catalog.replicas[shard];
     if (Lists(names, "")) continue;
-    const bool is_whole = std::ranges::all_of(names, SoundNodes(term));
+    const bool is_whole = std::ranges::all_of(names, std::bind_front(MayTakeDuty, std::cref(term)));
     problem.least_memory[shard] = MemoryAsGoodAsReplicas(term, shard);
     for (Seat seat{shard, 0}; seat.replica < names.size(); ++seat.replica) {
       const std::string& name = names[seat.replica];
@@ -185,7 +192,7 @@ void Spreader::Step(Term& term, const std::function<bool(uint32_t shard)>& is_se
   if (plan_.empty()) return;
   const auto seats = SeatsByNode(term.catalog);
   const auto rings = RingsOf(term.catalog, plan_);
-  Nodes idle = Spares(term.catalog, SoundNodes(term));
+  Nodes idle = WillingSpares(term);
   const auto engage = [&](const Move& move) { std::erase(idle, &term.catalog.members.at(move.node).node); };
   std::ranges::for_each(plan_, engage);
 

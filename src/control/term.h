@@ -5,12 +5,15 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 
 #include "control/controller_roll.h"
 #include "control/fleet.h"
+#include "control/headway.h"
 #include "control/options.h"
 #include "control/reach.h"
+#include "control/replenisher.h"
 #include "control/reservations.h"
 #include "control/spreading.h"
 #include "protocol/catalog.h"
@@ -22,7 +25,9 @@ struct Term {
   Random random;
   Fleet fleet;
   Reach reach;
+  Headway headway;
   Spreader spreader;
+  Replenisher replenisher;
   Reservations reservations;
 
   // Every part edits this freely; the leader notices and saves it.
@@ -35,8 +40,8 @@ struct Term {
   Ballot ballot;
   uint64_t tickets = 0;                   // how many it has given
   std::map<std::string, Time> takeovers;  // when each node took over another's seat
-  // The nodes that this leader has unseated, each with its shard, until they are released from it.
-  std::set<std::pair<std::string, uint32_t>> unseated;
+  // The draining nodes whose successors may lack copies, with the seat that each left, if this leader knows it.
+  std::map<std::string, std::optional<Seat>> handovers;
 
   int64_t unix_s = 0;
   std::string caller;                       // whose message is being handled, if anyone's

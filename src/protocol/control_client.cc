@@ -252,6 +252,8 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
   const uint64_t attempts_before = attempts_;
   const Result<DraftStatus> ended = AwaitPhase(
       kCommitDraft, pinned, request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming);
+  if (ended.ok() && !ended->warning.empty() && options_.progress)
+    options_.progress({.phase = ended->phase, .detail = ended->warning});
   if (ended.ok())
     return ended->phase == DraftPhase::kAborted ? Result<uint64_t>(ended->error) : ended->number;
   // A refusal settles the matter only if no earlier attempt can have been accepted.

@@ -207,9 +207,10 @@ struct DraftStatus {
   std::optional<uint64_t> rows_kept_in;
   // As in DraftTerms. In kOpen and kPlanned, except in a ClusterStatus.
   std::string predecessor;
+  std::string warning;  // from kWarming on: what the publisher should know, such as of too few copies
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
                received_rows, idle_timeout, targets, current, traffic, queued, model, hold, ticket,
-               rows_kept_in, predecessor)
+               rows_kept_in, predecessor, warning)
 };
 
 // "publish", "rollback", "rebalance" or "promote"; "waiting", "open" and so on.

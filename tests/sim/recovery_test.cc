@@ -378,7 +378,7 @@ TEST_P(RecoveryTest, ANewClusterLeavesAnEarlierOnesDiskFromTheSameAddressesAlone
   EXPECT_TRUE(strange.Matches(Node("node0").disk()));
 }
 
-TEST_P(RecoveryTest, KnownGapASpareThatReachesNoPeerKeepsItsSeatThoughAnotherIsFree) {
+TEST_P(RecoveryTest, ASpareThatReachesNoPeerLosesItsSeatToAnother) {
   Found({.shards = 1, .replicas = 3, .spares = 2});
   const Names replicas = Seated(0);
   const Names spares = AllBut(replicas);
@@ -392,10 +392,7 @@ TEST_P(RecoveryTest, KnownGapASpareThatReachesNoPeerKeepsItsSeatThoughAnotherIsF
   ASSERT_TRUE(Lists(spares, successor));
   world_->network.MendAll();
   cut_off(successor);
-  world_->simulator.RunFor(5min);
-  EXPECT_EQ(GetStatus().under_replicated, 1);
-  world_->network.MendAll();
-  Wait();
+  world_->simulator.RunFor(2min);
   EXPECT_EQ(GetStatus().under_replicated, 0);
 }
 

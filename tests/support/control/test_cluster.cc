@@ -186,7 +186,7 @@ void TestCluster::ReportCopy(FakeNode& node, const Uid& identity, uint32_t shard
                                     .error = {Code::kNoSpace, "short of memory"},
                                     .short_of_space_for = found->second});
   }
-  if (!node.stalled && refusal.ok()) node.copies.emplace(identity, shard);
+  if (!node.stalled && refusal.ok() && node.copies.emplace(identity, shard).second) ++node.copies_made;
   const CopyState unheld = refusal.ok() ? CopyState::kWorking : CopyState::kFailed;
   report.copies.push_back({identity,
                            shard,
@@ -254,6 +254,11 @@ void TestCluster::StepNode(FakeNode& node) {
     }
   }
   for (const DraftRecord& draft : node.known.drafts) WorkOnDraft(node, draft, report);
+  for (CopyReport& copy : report.copies) {
+    if (copy.state == CopyState::kHeld) continue;
+    copy.progress = node.advances ? now.time_since_epoch() / 1s : node.copies_made;
+    copy.is_outrun = node.is_outrun;
+  }
   const Bytes previous = std::exchange(node.last_report, Encode(report));
   if (!node.waiting || AsText(previous) != AsText(node.last_report)) SendHeartbeat(node, std::move(report));
 }

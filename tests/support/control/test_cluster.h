@@ -24,6 +24,8 @@ struct FakeNode {
   bool stalled = false;        // it answers, but makes no copy
   bool stores_catalog = true;  // otherwise its disk lags
   bool repairing = false;      // while stalled, it says that a long repair is the cause
+  bool advances = false;       // while stalled, its count of progress rises all the same
+  bool is_outrun = false;
   bool deletes = true;         // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
   bool sends_catalogs = true;
@@ -49,6 +51,7 @@ struct FakeNode {
   WitnessState witness;
   Catalog witnessed;
   std::set<std::pair<Uid, uint32_t>> copies;
+  int64_t copies_made = 0;
 
   Uid incarnation;
   uint64_t sequence = 0;

@@ -1,0 +1,78 @@
+#include "control/headway.h"
+
+#include <algorithm>
+#include <set>
+#include <tuple>
+
+namespace sheaf {
+namespace {
+
+constexpr Duration kLongestReviewGap = 1s;
+// After this long, a node that failed may be tried again.
+constexpr Duration kRetryAfter = 1min;
+
+}  // namespace
+
+bool IsRefusal(const Status& error) { return error.code() == Code::kIoError || error.code() == Code::kNoSpace; }
+
+void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
+  const Duration elapsed = std::min(fleet.now() - std::exchange(reviewed_at_, fleet.now()), kLongestReviewGap);
+  std::map<NodeAndShard, Repair> repairs;
+  std::set<std::tuple<std::string_view, uint32_t, std::string_view>> counted;  // A node counts by model.
+  const auto add = [&](const VersionRecord& version) {
+    const Uid& identity = version.manifest.identity;
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      const auto holds = [&](const std::string& name) { return fleet.Holds(name, identity, shard); };
+      for (const std::string& name : version.holders[shard]) {
+        const CopyReport* copy = fleet.FindCopy(name, identity, shard);
+        if (copy == nullptr || copy->state == CopyState::kHeld || IsRefusal(copy->error) ||
+            std::ranges::none_of(version.holders[shard], holds)) {
+          continue;
+        }
+        Repair& repair = repairs[{name, shard}];
+        repair.incarnation = fleet.LiveReport(name)->incarnation;
+        if (copy->progress && counted.emplace(name, shard, version.manifest.model).second)
+          repair.progress = repair.progress.value_or(0) + *copy->progress;
+      }
+    }
+  };
+  std::ranges::for_each(catalog.versions, add);
+  for (const DraftRecord& draft : catalog.drafts) {
+    if (draft.candidate) add(*draft.candidate);
+  }
+  for (auto& [key, repair] : repairs) {
+    const auto last = repairs_.find(key);
+    if (last != repairs_.end() && last->second.incarnation == repair.incarnation &&
+        last->second.progress == repair.progress) {
+      repair.stalled_for = last->second.stalled_for + elapsed;
+    }
+  }
+  repairs_ = std::move(repairs);
+
+  std::erase_if(refusals_, [&](const auto& refusal) { return reviewed_at_ - refusal.second > kRetryAfter; });
+  std::erase_if(setbacks_, [&](const auto& setback) {
+    const auto node = fleet.nodes().find(setback.first);
+    return node == fleet.nodes().end() || node->second.incarnation != setback.second.incarnation;
+  });
+}
+
+Duration Headway::StalledFor(const std::string& name, uint32_t shard) const {
+  const auto repair = repairs_.find({name, shard});
+  return repair == repairs_.end() ? Duration() : repair->second.stalled_for;
+}
+
+Duration Headway::SurelyStalledFor(const std::string& name, uint32_t shard) const {
+  const auto repair = repairs_.find({name, shard});
+  return repair == repairs_.end() || !repair->second.progress ? Duration() : repair->second.stalled_for;
+}
+
+void Headway::NoteSetback(const std::string& name, const Fleet& fleet) {
+  if (const Heartbeat* report = fleet.LiveReport(name)) setbacks_[name] = {report->incarnation, fleet.now()};
+}
+
+bool Headway::HadSetbackLately(const std::string& name) const {
+  const auto setback = setbacks_.find(name);
+  return setback != setbacks_.end() && reviewed_at_ - setback->second.at < kRetryAfter;
+}
+
+}  // namespace sheaf

@@ -1,0 +1,61 @@
+// Whether the copies that nodes lack are on their way, and which nodes have failed at a duty. Like the fleet,
+// none of it is saved.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "control/fleet.h"
+
+namespace sheaf {
+
+// A holder that makes no progress for this long has refused its copy.
+inline constexpr Duration kLongestStall = 30s;
+
+// Whether the node's memory or disk did not take the copy.
+bool IsRefusal(const Status& error);
+
+class Headway {
+ public:
+  // Call it several times a second while the leader has proof. Other time counts against nobody.
+  void Review(const Catalog& catalog, const Fleet& fleet);
+
+  // For how long a live node has lacked a copy of the shard that another holder has, with no progress.
+  Duration StalledFor(const std::string& name, uint32_t shard) const;
+  // The same, but zero for a node that does not count its progress, and so may well be advancing.
+  Duration SurelyStalledFor(const std::string& name, uint32_t shard) const;
+
+  // A live node has lost a duty for its disk, or for a stall. With no duty it will look sound again.
+  void NoteSetback(const std::string& name, const Fleet& fleet);
+  void ForgetSetback(const std::string& name) { setbacks_.erase(name); }
+  // Since its process started.
+  bool HadSetback(const std::string& name) const { return setbacks_.contains(name); }
+  bool HadSetbackLately(const std::string& name) const;
+
+  // A node had no room to park the shard.
+  void NoteRefusal(const std::string& name, uint32_t shard) { refusals_[{name, shard}] = reviewed_at_; }
+  bool RefusedLately(const std::string& name, uint32_t shard) const { return refusals_.contains({name, shard}); }
+
+ private:
+  using NodeAndShard = std::pair<std::string, uint32_t>;
+
+  struct Repair {
+    Uid incarnation;
+    std::optional<uint64_t> progress;
+    Duration stalled_for{};
+  };
+  struct Setback {
+    Uid incarnation;
+    Time at;
+  };
+
+  Time reviewed_at_;
+  std::map<NodeAndShard, Repair> repairs_;
+  std::map<std::string, Setback> setbacks_;
+  std::map<NodeAndShard, Time> refusals_;
+};
+
+}  // namespace sheaf
