@@ -27,23 +27,37 @@ Status Await(const std::function<Status()>& check) {
   return status;
 }
 
-// Takes from `waiting` as many nodes as can stop together now; an error if none can.
-Status TakeSafeGroup(ControlClient& control, std::vector<std::string>& waiting,
-                     std::vector<std::string>& group) {
-  std::string refusal;
-  for (auto node = waiting.begin(); node != waiting.end() && group.size() < kMaxGroupNodes;) {
-    std::vector<std::string> larger = group;
-    larger.push_back(*node);
-    SHEAF_ASSIGN(const StopVerdict verdict, control.CanStop(larger));
-    if (verdict.safe) {
-      group = std::move(larger);
-      node = waiting.erase(node);
-    } else {
-      if (!verdict.reasons.empty()) refusal = verdict.reasons.front();
-      ++node;
-    }
+Status Refusal(const StopVerdict& verdict) {
+  return Error(Code::kUnavailable,
+               "no shard node is safe to stop: ", verdict.reasons.empty() ? "" : verdict.reasons.front());
+}
+
+// As many of `waiting` as can stop together once the open drafts have ended; an error if none can.
+Result<std::vector<std::string>> ChooseGroup(ControlClient& control,
+                                             const std::vector<std::string>& waiting) {
+  std::vector<std::string> group;
+  StopVerdict verdict;
+  for (auto node = waiting.begin(); node != waiting.end() && group.size() < kMaxGroupNodes; ++node) {
+    group.push_back(*node);
+    SHEAF_ASSIGN(verdict, control.CanStop(group));
+    if (!verdict.safe && !verdict.turn) group.pop_back();
   }
-  return group.empty() ? Error(Code::kUnavailable, "no shard node is safe to stop: ", refusal) : Status();
+  if (group.empty()) return Refusal(verdict);
+  return group;
+}
+
+Result<std::vector<std::string>> AwaitSafeGroup(ControlClient& control,
+                                                const std::vector<std::string>& waiting) {
+  std::vector<std::string> group;
+  StopVerdict verdict;
+  SHEAF_TRY(Await([&]() -> Status {
+    if (!verdict.turn) {
+      SHEAF_ASSIGN(group, ChooseGroup(control, waiting));
+    }
+    SHEAF_ASSIGN(verdict, control.CanStop(group, verdict.turn));
+    return verdict.safe ? Status() : Refusal(verdict);
+  }));
+  return group;
 }
 
 Status CheckRouterServes(ControlClient& control, const std::string& name) {
@@ -83,8 +97,8 @@ Status RollingRestart(const LocalCluster& cluster,
   };
 
   for (std::vector<std::string> waiting = Running(cluster, ProcessRole::kShard); !waiting.empty();) {
-    std::vector<std::string> group;
-    SHEAF_TRY(Await([&] { return TakeSafeGroup(*control, waiting, group); }));
+    SHEAF_ASSIGN(const std::vector<std::string> group, AwaitSafeGroup(*control, waiting));
+    for (const std::string& name : group) std::erase(waiting, name);
     SHEAF_TRY(restart(group));
     std::this_thread::sleep_for(kSettleTime);
   }

@@ -290,10 +290,26 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
 }
 
 // Until a version is published its rows may be only in its holders' memory, and a node that restarts comes
-// back without them. So no count of live holders shows that one can be spared.
-bool LosesRows(const Term& term, const DraftRecord& draft, const std::string& name) {
-  return term.fleet.IsUp(name) &&
-         std::ranges::any_of(draft.holders, [&](const auto& names) { return Lists(names, name); });
+// back without them. So the only holders that count are the `steady` ones, which have run since it began.
+bool LosesRows(const Term& term, const DraftRecord& draft, const std::string& name,
+               const std::set<std::string>* steady, uint32_t needed) {
+  for (uint32_t shard = 0; shard < draft.holders.size(); ++shard) {
+    const auto keeps_rows = [&](const std::string& other) {
+      const DraftReport* report = term.fleet.FindDraft(other, draft.id, shard);
+      return steady != nullptr && steady->contains(other) && (report == nullptr || report->error.ok());
+    };
+    if (Lists(draft.holders[shard], name) && CountNodes(draft.holders[shard], keeps_rows) < needed)
+      return term.fleet.IsUp(name);
+  }
+  return false;
+}
+
+StopTurn KeepOrGiveTurn(const Term& term, const std::optional<StopTurn>& last,
+                        const std::set<std::string>& staying) {
+  StopTurn turn{.next_serial = term.catalog.next_serial};
+  for (const auto& [name, node] : term.fleet.nodes())
+    turn.sessions += staying.contains(name) ? node.session : 0;
+  return last && last->sessions == turn.sessions ? *last : turn;
 }
 
 }  // namespace
@@ -349,6 +365,7 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const 
     return Cat(reserved.at(name), " has reserved ", name);
   };
   StopVerdict verdict;
+  std::set<std::string> staying;
   for (const std::string& name : request.nodes) {
     if (reserved.contains(name)) verdict.reasons.push_back(name_holder(name));
     if (!term.saved && !term.fleet.IsUp(name))
@@ -365,25 +382,20 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const 
         std::ranges::none_of(catalog.versions, has_stopping_holder)) {
       continue;
     }
-    const uint32_t left = CountNodes(catalog.replicas[shard], [&](const std::string& name) {
-      return !stops(name) && !reserved.contains(name) && term.reach.Answers(name, term.fleet) &&
-             IsUpToDate(term, name, shard, request.nodes);
-    });
+    uint32_t left = 0;
+    for (const std::string& name : catalog.replicas[shard]) {
+      if (stops(name) || reserved.contains(name) || !term.reach.Answers(name, term.fleet) ||
+          !IsUpToDate(term, name, shard, request.nodes))
+        continue;
+      staying.insert(name);
+      ++left;
+    }
     if (left < needed) {
       verdict.reasons.push_back(
           Cat("shard ", shard, " would keep ", left, " up-to-date replicas, and needs ", needed));
       for (const std::string& name : catalog.replicas[shard]) {
         if (reserved.contains(name)) verdict.reasons.back() += Cat("; ", name_holder(name));
       }
-    }
-  }
-  for (const DraftRecord& draft : catalog.drafts) {
-    for (const std::string& name : request.nodes) {
-      if (!LosesRows(term, draft, name)) continue;
-      verdict.reasons.push_back(
-          Cat(name, " holds rows of the open ", DraftKindName(draft.kind),
-              scope.Covers(draft.model) ? Cat(" with key ", draft.key) : " of another model",
-              ": wait for it to end, or cancel it"));
     }
   }
   // Two witnesses could never spare one, and then only publishes wait.
@@ -395,6 +407,18 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const 
   if (catalog.witnesses.size() > 2 && !stopping.empty() && !HasMajority(catalog, stays)) {
     verdict.reasons.push_back(
         Cat("without ", JoinNames(stopping), ", too few of the catalog's witnesses would be up to publish"));
+  }
+  const StopTurn turn = KeepOrGiveTurn(term, request.turn, staying);
+  if (verdict.reasons.empty()) verdict.turn = turn;
+  for (const DraftRecord& draft : catalog.drafts) {
+    const bool is_later = SerialOf(draft.id) >= turn.next_serial;
+    for (const std::string& name : request.nodes) {
+      if (!LosesRows(term, draft, name, is_later ? &staying : nullptr, needed)) continue;
+      verdict.reasons.push_back(
+          Cat(name, " holds rows of the open ", DraftKindName(draft.kind),
+              scope.Covers(draft.model) ? Cat(" with key ", draft.key) : " of another model",
+              ": wait for it to end, or cancel it"));
+    }
   }
   verdict.safe = verdict.reasons.empty();
   return verdict;

@@ -18,7 +18,7 @@ Status CheckMayReserve(const Term& term, const ReserveStop& request,
   std::erase_if(held, [&](const auto& node) {
     return node.second == request.holder && Lists(request.nodes, node.first);
   });
-  SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term, {request.nodes}, {}, held));
+  SHEAF_ASSIGN(const StopVerdict verdict, JudgeStop(term, {request.nodes, request.turn}, {}, held));
   if (verdict.safe) return {};
   return {Code::kConflict, verdict.reasons.front()};
 }

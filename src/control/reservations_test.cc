@@ -58,6 +58,31 @@ TEST_F(Reserving, ALateCopyOfAReleaseEndsNoLaterReservation) {
   EXPECT_FALSE(IsSafe("s0r1"));
 }
 
+TEST_F(Reserving, OneWhoWaitsIsHeldUpOnlyByTheDraftsThatCameBefore) {
+  const DraftRef earlier = *Write(Replace("earlier"));
+  const StopVerdict first = *Call<StopVerdict>(kCheckStop, CheckStop{{"s0r0"}});
+  ASSERT_TRUE(Write(Replace("later")).ok());
+  const ReserveStop request{.holder = "kernel", .nodes = {"s0r0"}, .lasts = 60s, .turn = first.turn};
+  EXPECT_THAT(Call<Empty>(kReserveStop, request), FailsWith(Code::kConflict, "key earlier"));
+  ASSERT_TRUE(Call<DraftStatus>(kCancelDraft, CancelDraft{earlier}).ok());
+  EXPECT_FALSE(IsSafe("s0r0"));
+  EXPECT_TRUE(Call<Empty>(kReserveStop, request).ok());
+}
+
+TEST_F(Reserving, ATurnIsLostWhenAReplicaThatWouldStayRestarts) {
+  const StopVerdict first = *Call<StopVerdict>(kCheckStop, CheckStop{{"s0r0"}});
+  ASSERT_TRUE(Write(Replace("later")).ok());
+  const auto ask = [&] { return *Call<StopVerdict>(kCheckStop, CheckStop{{"s0r0"}, first.turn}); };
+  Restart("s1r1");
+  Run(5s);
+  EXPECT_TRUE(ask().safe);
+  Restart("s0r1");
+  Run(5s);
+  EXPECT_THAT(ask().reasons, ::testing::ElementsAre(::testing::HasSubstr("key later")));
+  nodes.at("s0r1").running = false;
+  EXPECT_FALSE(ask().turn.has_value());
+}
+
 TEST_F(Reserving, ABadRequestChangesNothing) {
   ASSERT_TRUE(Reserve("kernel", {"s0r0"}).ok());
   EXPECT_THAT(Reserve("kernel", {"nobody"}), FailsWith(Code::kNotFound, "nobody"));

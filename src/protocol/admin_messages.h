@@ -207,10 +207,19 @@ struct ClusterStatus {
                unused)
 };
 
+// A caller's place in line, once only drafts keep its nodes from stopping. Later drafts do not, as long as
+// the replicas that would stay are the same processes, and so have been there for all of their rows.
+struct StopTurn {
+  uint64_t next_serial = 0;  // the catalog's
+  uint64_t sessions = 0;     // the sum of those replicas'
+  SHEAF_FIELDS(next_serial, sessions)
+};
+
 // Asks whether these shard nodes can stop together. kNotFound for an unknown name.
 struct CheckStop {
   std::vector<std::string> nodes;
-  SHEAF_FIELDS(nodes)
+  std::optional<StopTurn> turn;  // from the last verdict on them
+  SHEAF_FIELDS(nodes, turn)
 };
 
 // Safe means that every shard that they hold keeps two live replicas with all retained versions (one, if the
@@ -219,7 +228,8 @@ struct CheckStop {
 struct StopVerdict {
   bool safe = false;
   std::vector<std::string> reasons;  // why not
-  SHEAF_FIELDS(safe, reasons)
+  std::optional<StopTurn> turn;      // unless there is a reason other than drafts
+  SHEAF_FIELDS(safe, reasons, turn)
 };
 
 inline constexpr size_t kMaxHolderBytes = 64;
@@ -237,7 +247,8 @@ struct ReserveStop {
   std::vector<std::string> nodes;
   Duration lasts{};
   CommandTicket ticket;
-  SHEAF_FIELDS(holder, nodes, lasts, ticket)
+  std::optional<StopTurn> turn;
+  SHEAF_FIELDS(holder, nodes, lasts, ticket, turn)
 };
 
 enum class NodeAction : uint8_t {

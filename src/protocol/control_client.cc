@@ -300,8 +300,8 @@ Result<ClusterStatus> ControlClient::GetStatusAfterChange() {
                status.status().message(), ")");
 }
 
-Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes) {
-  return Call<StopVerdict>(kCheckStop, CheckStop{std::move(nodes)});
+Result<StopVerdict> ControlClient::CanStop(std::vector<std::string> nodes, std::optional<StopTurn> turn) {
+  return Call<StopVerdict>(kCheckStop, CheckStop{std::move(nodes), turn});
 }
 
 Result<KeepVersions> ControlClient::Keep(const KeepVersions& request) {

@@ -73,7 +73,7 @@ class ControlClient {
   // For a command that has been confirmed. It fails only with kUnknownOutcome, since other codes would say
   // that nothing has changed.
   Result<ClusterStatus> GetStatusAfterChange();
-  Result<StopVerdict> CanStop(std::vector<std::string> nodes);
+  Result<StopVerdict> CanStop(std::vector<std::string> nodes, std::optional<StopTurn> turn = {});
   Result<EventList> GetHistory();
 
   // Commands. After kUnknownOutcome one may take effect, until a later one on the same subject has. After any

@@ -71,11 +71,13 @@ Status ReleaseIfValid(ControlClient& control, const NodeFlags& flags, const std:
   return control.Reserve({holder});
 }
 
-Result<StopVerdict> AskToStop(ControlClient& control, const NodeFlags& flags) {
+Result<StopVerdict> AskToStop(ControlClient& control, const NodeFlags& flags,
+                              std::optional<StopTurn> turn = {}) {
   SHEAF_ASSIGN(const std::vector<std::string> names, NodesToStop(control, flags));
-  SHEAF_ASSIGN(StopVerdict verdict, control.CanStop(names));
+  SHEAF_ASSIGN(StopVerdict verdict, control.CanStop(names, turn));
   if (!verdict.safe || !flags.reserve) return verdict;
-  const Status reserved = control.Reserve({*flags.reserve, names, ReservedTime(flags)});
+  const Status reserved = control.Reserve(
+      {.holder = *flags.reserve, .nodes = names, .lasts = ReservedTime(flags), .turn = verdict.turn});
   if (reserved.code() == Code::kConflict) return StopVerdict{.reasons = {reserved.message()}};
   SHEAF_TRY(reserved);
   return verdict;
@@ -91,7 +93,7 @@ Status RunSafeToStop(const NodeFlags& flags) {
   SHEAF_ASSIGN(StopVerdict verdict, AskToStop(*control, flags));
   while (!verdict.safe && Now() < give_up) {
     std::this_thread::sleep_for(kPollInterval);
-    SHEAF_ASSIGN(verdict, AskToStop(*control, flags));
+    SHEAF_ASSIGN(verdict, AskToStop(*control, flags, verdict.turn));
   }
   if (flags.json) {
     PrintJson(Json::Object({{"safe", verdict.safe}, {"reasons", verdict.reasons}}));
