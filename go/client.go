@@ -145,7 +145,7 @@ func watch(ctx context.Context, canceller *C.sheaf_canceller) (unwatch func()) {
 	ended := make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		if ctx.Err() != context.DeadlineExceeded {
-			C.sheaf_cancel(canceller)
+			briefly(func() { C.sheaf_cancel(canceller) })
 		}
 		close(ended)
 	})
@@ -171,7 +171,7 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Floor is the newest version that the client has returned. Give it to another as [Options.MinVersion].
+// Floor is the newest version that the client has returned or described. Give it to another as [Options.MinVersion].
 func (c *Client) Floor() uint64 { return c.connection.floor.Load() }
 
 // Snapshot reads exactly that version while it is retained, and leaves the floor alone.
@@ -196,8 +196,8 @@ func (r *Reader) use(call func(*C.sheaf_client)) error {
 		return ErrClosed
 	}
 	if r.exact != nil {
-		handle = C.sheaf_snapshot(handle, C.uint64_t(*r.exact))
-		defer C.sheaf_close(handle)
+		briefly(func() { handle = C.sheaf_snapshot(handle, C.uint64_t(*r.exact)) })
+		defer briefly(func() { C.sheaf_close(handle) })
 	}
 	call(handle)
 	return nil

@@ -159,7 +159,11 @@ func TestDescriptionsSnapshotsAndOptions(t *testing.T) {
 	is(t, failure(client.Metadata(ctx, "none")), sheaf.ErrNotFound)
 
 	older := must(client.Snapshot(version.Number-1).Lookup(ctx, features(sheaf.Feature{Table: "int8"}), room()))
-	equal(t, []uint64{older.Version, client.Floor()}, []uint64{version.Number - 1, 0})
+	equal(t, []uint64{older.Version, client.Floor()}, []uint64{version.Number - 1, version.Number})
+	fresh := connect(t)
+	must(fresh.Snapshot(version.Number).Lookup(ctx, one, room()))
+	must(fresh.Snapshot(version.Number).Version(ctx))
+	equal(t, fresh.Floor(), uint64(0))
 	is(t, failure(client.Snapshot(0).Lookup(ctx, one, room())), sheaf.ErrInvalidArgument)
 	is(t, failure(client.Lookup(ctx, sheaf.Request{MinVersion: 999}, room())), sheaf.ErrVersionUnavailable)
 

@@ -22,13 +22,15 @@ type Version struct {
 // A Table describes one table of a version.
 type Table struct {
 	Shape
-	Rows uint64
+	Rows    uint64
+	InDoubt bool // see [Result]
 }
 
 // Metadata is something that a version's publisher said.
 type Metadata struct {
 	Value   string
 	Version uint64
+	InDoubt bool // see [Result]
 }
 
 // Version asks the cluster. Later calls read or describe no older version.
@@ -46,8 +48,9 @@ func (r *Reader) Table(ctx context.Context, name string) (Table, error) {
 	return describe(ctx, r, name, func(handle *C.sheaf_client, name *C.char, failure *C.sheaf_error) Table {
 		var shape C.sheaf_shape
 		var rows C.uint64_t
-		C.sheaf_describe_table(handle, name, &shape, &rows, failure)
-		return Table{shapeOf(shape), uint64(rows)}
+		var inDoubt C.bool
+		C.sheaf_describe_table_marked(handle, name, &shape, &rows, &inDoubt, failure)
+		return Table{shapeOf(shape), uint64(rows), bool(inDoubt)}
 	})
 }
 
@@ -56,8 +59,9 @@ func (r *Reader) Metadata(ctx context.Context, key string) (Metadata, error) {
 	return describe(ctx, r, key, func(handle *C.sheaf_client, key *C.char, failure *C.sheaf_error) Metadata {
 		var value [C.SHEAF_METADATA_BYTES]C.char
 		var version C.uint64_t
-		C.sheaf_metadata(handle, key, &value[0], C.size_t(len(value)), &version, failure)
-		return Metadata{C.GoString(&value[0]), uint64(version)}
+		var inDoubt C.bool
+		C.sheaf_metadata_marked(handle, key, &value[0], C.size_t(len(value)), &version, &inDoubt, failure)
+		return Metadata{C.GoString(&value[0]), uint64(version), bool(inDoubt)}
 	})
 }
 
@@ -81,7 +85,10 @@ func describe[T any](
 		text := C.CString(name)
 		defer C.free(unsafe.Pointer(text))
 		var failure C.sheaf_error
-		closed := r.use(func(handle *C.sheaf_client) { answer = ask(handle, text, &failure) })
+		closed := r.use(func(handle *C.sheaf_client) {
+			answer = ask(handle, text, &failure)
+			r.connection.raiseFloor(uint64(C.sheaf_floor(handle)))
+		})
 		done <- cmp.Or(closed, errorOf(&failure))
 	}()
 	select {

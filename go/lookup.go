@@ -81,22 +81,23 @@ type Output struct {
 // Lookup gives every ID its row from one version, or fails. Its deadline is that of ctx, up to an hour, or
 // 100 ms if that has none. Give the one that you really have: batching, hedging and early refusal scale with it.
 func (r *Reader) Lookup(ctx context.Context, request Request, output Output) (*Result, error) {
-	deadline, err := timeLeft(ctx, time.Microsecond)
-	if err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	size, err := measure(request.Features)
 	if err != nil {
 		return nil, err
 	}
-	call := flatten(request.Features, size)
-	defer C.free(unsafe.Pointer(call))
-	canceller := C.sheaf_canceller_new()
-	defer C.sheaf_canceller_free(canceller)
+	var call *C.lookup
+	var canceller *C.sheaf_canceller
+	briefly(func() { call, canceller = flatten(request.Features, size), C.sheaf_canceller_new() })
+	defer briefly(func() {
+		C.sheaf_canceller_free(canceller)
+		C.free(unsafe.Pointer(call))
+	})
 	if call == nil || canceller == nil {
 		return nil, outOfMemory()
 	}
-	call.request.deadline_us = C.uint64_t(min(deadline, time.Hour.Microseconds()))
 	call.request.min_version = C.uint64_t(request.MinVersion)
 	call.request.allow_partial = C.bool(request.AllowPartial)
 	call.request.canceller = canceller
@@ -136,7 +137,7 @@ func (r *Reader) run(ctx context.Context, call *C.lookup) error {
 		wait = r.block
 	}
 	defer lookupsInFlight.Add(-1)
-	if err := wait(call); err != nil {
+	if err := wait(ctx, call); err != nil {
 		return err
 	}
 	if call.error.code == C.SHEAF_CANCELLED {
@@ -145,20 +146,32 @@ func (r *Reader) run(ctx context.Context, call *C.lookup) error {
 	return errorOf(&call.error)
 }
 
-func (r *Reader) block(call *C.lookup) error {
+// setDeadline comes last before the call, which may have waited for its turn.
+func setDeadline(ctx context.Context, call *C.lookup) {
+	left, _ := timeLeft(ctx, time.Microsecond)
+	call.request.deadline_us = C.uint64_t(min(left, time.Hour.Microseconds()))
+}
+
+func (r *Reader) block(ctx context.Context, call *C.lookup) error {
 	defer watch(r.connection.open, call.request.canceller)()
 	return r.use(func(handle *C.sheaf_client) {
+		setDeadline(ctx, call)
 		C.sheaf_lookup(handle, &call.request, &call.output, &call.outcome, &call.error)
 	})
 }
 
-func (r *Reader) park(call *C.lookup) error {
+func (r *Reader) park(ctx context.Context, call *C.lookup) error {
 	defer runtime.KeepAlive(r.connection) // The collector would close its pipe.
 	done := make(chan struct{})
 	ticket := cgo.NewHandle(done)
 	defer ticket.Delete()
 	call.ticket, call.finished = C.uint64_t(ticket), r.connection.finishedFD
-	err := r.use(func(handle *C.sheaf_client) { C.start(handle, call) })
+	err := r.use(func(handle *C.sheaf_client) {
+		briefly(func() {
+			setDeadline(ctx, call)
+			C.start(handle, call)
+		})
+	})
 	if err == nil {
 		<-done
 	}

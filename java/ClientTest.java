@@ -96,11 +96,17 @@ public class ClientTest {
 
   static void testDescriptionsSnapshotsAndOptions(Client client) {
     long version = client.version().number();
-    equal(client.table("int4"), new Reader.Table(new Shape(4, Shape.ElementType.INT4_ROWWISE, 6), 100));
-    equal(client.metadata("crop"), new Reader.Metadata("\u00e9\ud83c\udf3e", version));
+    equal(
+        client.table("int4"), new Reader.Table(new Shape(4, Shape.ElementType.INT4_ROWWISE, 6), 100, false));
+    equal(client.metadata("crop"), new Reader.Metadata("\u00e9\ud83c\udf3e", version, false));
     equal(failure(() -> client.metadata("none")), Code.NOT_FOUND);
     equal(client.snapshot(version - 1).lookup(request().add("int8"), null).version(), version - 1);
-    equal(client.floor(), 0L);
+    equal(client.floor(), version);
+    try (Client fresh = connect()) {
+      fresh.snapshot(version).lookup(one(), room());
+      fresh.snapshot(version).version();
+      equal(fresh.floor(), 0L);
+    }
     equal(failure(() -> client.lookup(one().minVersion(999), room())), Code.VERSION_UNAVAILABLE);
     try (Client other = Client.connect(CLUSTER, new Client.Options().model("none").direct(true))) {
       equal(failure(() -> other.lookup(one(), room())), Code.NOT_FOUND);
@@ -248,6 +254,44 @@ public class ClientTest {
     shell("PUBLISH_FOUR_VERSIONS");
     CompletableFuture.allOf(readers, stages).join();
     equal(returned.get(), last);
+  }
+
+  static void testAFutureThatABlockingCallHasPassedIsLookedUpAgain(Client client) {
+    for (Runnable pass : List.<Runnable>of(() -> client.lookup(one(), room()), () -> client.table("plain"))) {
+      CompletableFuture<Void> release = holdFutures(client);
+      CompletableFuture<Result> passed = client.lookupAsync(one(), room());
+      long before = client.lookup(one(), room()).version();
+      shell("PUBLISH_FOUR_VERSIONS");
+      pass.run();
+      release.complete(null);
+      equal(passed.join().version(), before + 4);
+      equal(passed.join().rows(0).getFloat(), 7f);
+    }
+  }
+
+  static void testAFutureThatIsCancelledWithItsAnswerAtHandWritesNothing(Client client) {
+    ByteBuffer rows = room();
+    CompletableFuture<Void> release = holdFutures(client);
+    CompletableFuture<Result> answered = client.lookupAsync(one(), rows);
+    client.lookup(one(), room());
+    equal(answered.cancel(false), true);
+    release.complete(null);
+    client.lookupAsync(one(), room()).join();
+    equal(rows, room());
+  }
+
+  /** Keeps the thread that completes futures in a stage, until the result is completed. */
+  private static CompletableFuture<Void> holdFutures(Client client) {
+    CompletableFuture<Void> held = new CompletableFuture<>();
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    shell("PAUSE");
+    client.lookupAsync(one(), room()).whenComplete((result, failure) -> {
+      held.complete(null);
+      release.join();
+    });
+    shell("RESUME");
+    held.join();
+    return release;
   }
 
   private static Client connect() {

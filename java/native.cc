@@ -2,6 +2,7 @@
 // would stop them with every other lookup behind.
 #include <jni.h>
 
+#include <algorithm>
 #include <array>
 #include <condition_variable>
 #include <cstring>
@@ -14,6 +15,8 @@
 
 #include "base/one_shot.h"
 #include "base/out_of_memory.h"
+#include "capi/staging.h"
+#include "sheaf/lookup.h"
 #include "sheaf/sheaf.h"
 
 namespace sheaf::java {
@@ -126,19 +129,30 @@ struct Call {
     Call& call = *static_cast<Call*>(context);
     if (outcome != nullptr) call.outcome = *outcome;
     if (error != nullptr) call.error = *error;
-    Mailbox* const mailbox = call.mailbox;  // Without one, it may be freed as soon as it fires.
-    call.finished.Fire();
-    if (mailbox != nullptr) mailbox->Post(call.letter);
+    call.mailbox != nullptr ? call.mailbox->Post(call.letter) : call.finished.Fire();
+  }
+
+  void Send(sheaf_client* client) {
+    if (mailbox == nullptr) return sheaf_lookup_async(client, &request, &output, Finish, this);
+    LookupStaged(client, request, output, staged, Finish, this);
   }
 
   std::unique_ptr<sheaf_canceller, decltype(&sheaf_canceller_free)> canceller{sheaf_canceller_new(),
                                                                               sheaf_canceller_free};
+  std::vector<char> text;
+  std::vector<const char*> names;  // in `text`
+  std::vector<sheaf_pooled_feature> features;
   std::vector<uint32_t> lengths;
   std::vector<uint64_t> ids;
   std::vector<uint32_t> bag_lengths;
   std::vector<float> weights;
   std::vector<uint8_t> statuses;  // the IDs', then the bags'
   std::vector<sheaf_shape> shapes;
+  sheaf_request request{};
+  sheaf_pooling pooling{};
+  sheaf_output output{};
+  Time deadline;
+  StagedOutput staged;
   sheaf_outcome outcome{};
   sheaf_timing timing{};
   sheaf_error error{};
@@ -177,6 +191,10 @@ JNIEXPORT void Java_sheaf_Native_close(JNIEnv*, jclass, jlong client) {
   sheaf_close(FromHandle<sheaf_client>(client));
 }
 
+JNIEXPORT jlong Java_sheaf_Native_floor(JNIEnv*, jclass, jlong client) {
+  return static_cast<jlong>(sheaf_floor(FromHandle<sheaf_client>(client)));
+}
+
 JNIEXPORT void Java_sheaf_Native_describeVersion(JNIEnv* env, jclass native, jlong client,
                                                  jlongArray numbers) {
   OrThrow(env, native, [&](sheaf_error* error) {
@@ -192,9 +210,10 @@ JNIEXPORT void Java_sheaf_Native_describeTable(JNIEnv* env, jclass native, jlong
   OrThrow(env, native, [&](sheaf_error* error) {
     sheaf_shape shape{};
     uint64_t rows = 0;
-    sheaf_describe_table(FromHandle<sheaf_client>(client), Read<char>(env, table).data(), &shape, &rows,
-                         error);
-    Write(env, numbers, {shape.dim, shape.type, shape.row_bytes, rows});
+    bool in_doubt = false;
+    sheaf_describe_table_marked(FromHandle<sheaf_client>(client), Read<char>(env, table).data(), &shape,
+                                &rows, &in_doubt, error);
+    Write(env, numbers, {shape.dim, shape.type, shape.row_bytes, rows, in_doubt});
   });
 }
 
@@ -203,9 +222,10 @@ JNIEXPORT jbyteArray Java_sheaf_Native_metadata(JNIEnv* env, jclass native, jlon
   std::array<char, SHEAF_METADATA_BYTES> value{};
   OrThrow(env, native, [&](sheaf_error* error) {
     uint64_t version = 0;
-    sheaf_metadata(FromHandle<sheaf_client>(client), Read<char>(env, key).data(), value.data(), value.size(),
-                   &version, error);
-    Write(env, numbers, {version});
+    bool in_doubt = false;
+    sheaf_metadata_marked(FromHandle<sheaf_client>(client), Read<char>(env, key).data(), value.data(),
+                          value.size(), &version, &in_doubt, error);
+    Write(env, numbers, {version, in_doubt});
   });
   return env->ExceptionCheck() ? nullptr : ToJava(env, value.data());
 }
@@ -228,43 +248,54 @@ JNIEXPORT jlong Java_sheaf_Native_start(JNIEnv* env, jclass native, jlong client
     call->mailbox = FromHandle<Mailbox>(mailbox);
     call->letter.ticket = ticket;
 
-    const std::vector<char> text = Read<char>(env, tables);
-    std::vector<const char*> names(call->lengths.size());
-    for (const char* next = text.data(); const char*& name : names)
+    call->text = Read<char>(env, tables);
+    std::vector<const char*>& names = call->names;
+    names.resize(call->lengths.size());
+    for (const char* next = call->text.data(); const char*& name : names)
       name = std::exchange(next, next + std::strlen(next) + 1);
     const std::vector<uint32_t> pairs = Read<uint32_t>(env, pools);
-    std::vector<sheaf_pooled_feature> features(pairs.size() / 2);
+    std::vector<sheaf_pooled_feature>& features = call->features;
+    features.resize(pairs.size() / 2);
     for (size_t i = 0; i < features.size(); ++i)
       features[i] = {pairs[2 * i], static_cast<uint8_t>(pairs[(2 * i) + 1])};
 
-    const sheaf_request request{.feature_count = names.size(),
-                                .tables = names.data(),
-                                .lengths = call->lengths.data(),
-                                .id_count = call->ids.size(),
-                                .ids = call->ids.data(),
-                                .deadline_us = static_cast<uint64_t>(deadline_us),
-                                .min_version = static_cast<uint64_t>(min_version),
-                                .allow_partial = allow_partial != JNI_FALSE,
-                                .canceller = call->canceller.get()};
+    call->request = {.feature_count = names.size(),
+                     .tables = names.data(),
+                     .lengths = call->lengths.data(),
+                     .id_count = call->ids.size(),
+                     .ids = call->ids.data(),
+                     .deadline_us = static_cast<uint64_t>(deadline_us),
+                     .min_version = static_cast<uint64_t>(min_version),
+                     .allow_partial = allow_partial != JNI_FALSE,
+                     .canceller = call->canceller.get()};
     const std::span floats = Borrow<float>(env, vectors);
-    const sheaf_pooling pooling{.features = features.data(),
-                                .bag_count = call->bag_lengths.size(),
-                                .lengths = call->bag_lengths.data(),
-                                .weights = call->weights.empty() ? nullptr : call->weights.data(),
-                                .vectors = floats.data(),
-                                .capacity = floats.size(),
-                                .bag_statuses = call->statuses.data() + call->ids.size()};
+    call->pooling = {.features = features.data(),
+                     .bag_count = call->bag_lengths.size(),
+                     .lengths = call->bag_lengths.data(),
+                     .weights = call->weights.empty() ? nullptr : call->weights.data(),
+                     .vectors = floats.data(),
+                     .capacity = floats.size(),
+                     .bag_statuses = call->statuses.data() + call->ids.size()};
     const std::span bytes = Borrow<std::byte>(env, rows);
-    const sheaf_output output{.rows = bytes.data(),
-                              .rows_capacity = bytes.size(),
-                              .statuses = call->statuses.data(),
-                              .shapes = call->shapes.data(),
-                              .pooling = features.empty() ? nullptr : &pooling,
-                              .timing = timing != JNI_FALSE ? &call->timing : nullptr};
+    call->output = {.rows = bytes.data(),
+                    .rows_capacity = bytes.size(),
+                    .statuses = call->statuses.data(),
+                    .shapes = call->shapes.data(),
+                    .pooling = features.empty() ? nullptr : &call->pooling,
+                    .timing = timing != JNI_FALSE ? &call->timing : nullptr};
+    const std::chrono::microseconds allowed(deadline_us);
+    call->deadline =
+        Now() + (deadline_us == 0 ? Request().deadline : std::min<std::chrono::microseconds>(allowed, 24h));
     started = call.release();
-    sheaf_lookup_async(FromHandle<sheaf_client>(client), &request, &output, Call::Finish, started);
+    started->Send(FromHandle<sheaf_client>(client));
   });
   return reinterpret_cast<jlong>(started);
+}
+
+JNIEXPORT void Java_sheaf_Native_repeat(JNIEnv*, jclass, jlong client, jlong handle) {
+  Call& call = *FromHandle<Call>(handle);
+  call.request.deadline_us = std::max<int64_t>((call.deadline - Now()) / 1us, 1);
+  call.Send(FromHandle<sheaf_client>(client));
 }
 
 JNIEXPORT jboolean Java_sheaf_Native_await(JNIEnv*, jclass, jlong call, jint timeout_ms) {
@@ -273,12 +304,19 @@ JNIEXPORT jboolean Java_sheaf_Native_await(JNIEnv*, jclass, jlong call, jint tim
 
 JNIEXPORT void Java_sheaf_Native_cancel(JNIEnv*, jclass, jlong call) {
   sheaf_cancel(FromHandle<Call>(call)->canceller.get());
-  FromHandle<Call>(call)->finished.Wait();
 }
 
-JNIEXPORT jbyteArray Java_sheaf_Native_finish(JNIEnv* env, jclass native, jlong handle, jlongArray numbers,
-                                              jintArray shapes, jbyteArray statuses) {
-  const std::unique_ptr<Call> call(FromHandle<Call>(handle));
+JNIEXPORT void Java_sheaf_Native_write(JNIEnv*, jclass, jlong handle) {
+  const Call& call = *FromHandle<Call>(handle);
+  std::ranges::copy(call.staged.rows.span(), static_cast<std::byte*>(call.output.rows));
+  std::ranges::copy(call.staged.vectors.span(), reinterpret_cast<std::byte*>(call.pooling.vectors));
+}
+
+JNIEXPORT void Java_sheaf_Native_free(JNIEnv*, jclass, jlong call) { delete FromHandle<Call>(call); }
+
+JNIEXPORT jbyteArray Java_sheaf_Native_read(JNIEnv* env, jclass native, jlong handle, jlongArray numbers,
+                                            jintArray shapes, jbyteArray statuses) {
+  const Call* const call = FromHandle<Call>(handle);
   if (call->error.code != SHEAF_OK) {
     Throw(env, native, call->error);
     return nullptr;

@@ -149,6 +149,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [torch-operator](torch-operator.md) | 2027-01-08 | The operator uses PyTorch's C interface, and each lookup depends on a write. | `src/pytorch` | Stands |
 | [python-results](python-results.md) | 2027-01-05 | The client's threads never take the GIL. | `python` | Stands, but replies [are copied](one-read-call.md) |
 | [java-and-go](java-and-go.md) | 2027-01-08 | The library's threads enter neither runtime, and a Go lookup waits in C only while few do. | `java`, `go` | Stands |
+| [one-gate-for-every-call](one-gate-for-every-call.md) | 2027-01-09 | Descriptions, futures and tasks pass the version gate when the program gets them, and carry the mark of doubt or fail. | `src/client`, `src/capi`, `java`, `go` | Stands |
 | [reading-trainer-files](reading-trainer-files.md) | 2027-01-05 | A list of suspect names decided what to refuse. | Gone | Replaced by [the input rule](input-rule.md) |
 
 ## Tests and the benchmark

@@ -132,7 +132,7 @@ class Client : public Reader {
   // for.
   ~Client() override = default;
 
-  // The newest version handed to a caller, or the first floor if that is higher.
+  // The newest version handed or described to a caller, or the first floor if that is higher.
   virtual uint64_t floor() const = 0;
   // Reads exactly `version`, which may be held, while it is retained, and leaves the floor alone. The client
   // must outlive it.

@@ -245,25 +245,31 @@ sheaf_client* sheaf_snapshot(sheaf_client* client, uint64_t version);
  * waits for their callbacks. Accepts null. Not for use in a callback. */
 void sheaf_close(sheaf_client* client);
 
-/* The newest version that the client has handed over. No later lookup gets an older one. */
+/* The newest version that the client has handed over or described. No later lookup gets an older one. */
 uint64_t sheaf_floor(const sheaf_client* client);
 
 /* Release `*metrics` with sheaf_metrics_free, which accepts null. Not for use in a callback. */
 sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** metrics, sheaf_error* error);
 void sheaf_metrics_free(const sheaf_metrics* metrics);
 
-/* The version that a lookup would read now, and whether that is in doubt. The two functions below describe no
- * older one afterwards. */
+/* The version that a lookup would read now, and whether that is in doubt. */
 sheaf_code sheaf_describe_version(sheaf_client* client, uint64_t* version, bool* in_doubt,
                                   sheaf_error* error);
 
-/* The shape and row count of `table` in the version that a lookup would read now. `rows` may be null. */
-sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
-                                sheaf_error* error);
+/* The shape and row count of `table` in the version that a lookup would read now, and whether that is in
+ * doubt. `rows` may be null. */
+sheaf_code sheaf_describe_table_marked(sheaf_client* client, const char* table, sheaf_shape* shape,
+                                       uint64_t* rows, bool* in_doubt, sheaf_error* error);
 
 /* Copies the value of `key` in the metadata of the version that a lookup would read now, with a zero byte at
  * its end. SHEAF_METADATA_BYTES is always enough. SHEAF_NOT_FOUND if there is no such key. `version` gets
  * that version's number, and may be null. */
+sheaf_code sheaf_metadata_marked(sheaf_client* client, const char* key, char* value, size_t capacity,
+                                 uint64_t* version, bool* in_doubt, sheaf_error* error);
+
+/* The same two without the mark. In its place they fail with SHEAF_UNAVAILABLE, except on a snapshot. */
+sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
+                                sheaf_error* error);
 sheaf_code sheaf_metadata(sheaf_client* client, const char* key, char* value, size_t capacity,
                           uint64_t* version, sheaf_error* error);
 

@@ -5,7 +5,6 @@ import java.nio.FloatBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** One lookup. It keeps the caller's buffers alive while the library may write them. */
 final class Call {
@@ -17,18 +16,17 @@ final class Call {
   private final boolean timed;
   private final ByteBuffer rows;
   private final FloatBuffer vectors;
-  private final AtomicLong floor;
   private int statusCount;
   private long handle;
-  private boolean cancellable;
+  private boolean started;
+  private boolean inFlight;
 
-  Call(Request request, ByteBuffer rows, FloatBuffer vectors, AtomicLong floor) {
+  Call(Request request, ByteBuffer rows, FloatBuffer vectors) {
     this.request = request;
     this.features = request.features.toArray(Request.Feature[] ::new);
     this.timed = request.timing;
     this.rows = Native.writable(rows);
     this.vectors = Native.writable(vectors);
-    this.floor = floor;
   }
 
   synchronized Call start(long client, long mailbox, long ticket) {
@@ -69,34 +67,66 @@ final class Call {
     }
     handle = Native.start(client, tables.array(), lengths, ids.array(), pools, bags.array(), weights,
         request.deadlineUs, request.minVersion, request.allowPartial, timed, rows, vectors, mailbox, ticket);
-    cancellable = true;
+    started = inFlight = true;
     return this;
   }
 
-  /** For a call with no mailbox. */
+  /** Sends a call that has ended again, with the time that it has left. */
+  synchronized Call repeat(long client) {
+    Native.repeat(client, handle);
+    inFlight = true;
+    return this;
+  }
+
+  /** For a call with no mailbox, whose buffers the library writes. */
   Result await() {
     while (!Native.await(handle, INTERRUPT_POLL_MS)) {
       if (Thread.currentThread().isInterrupted()) {
         cancel();
-        break;
       }
     }
-    return finish();
+    noteEnd();
+    try {
+      return result();
+    } finally {
+      freeIfEnded();
+    }
   }
 
-  /** Returns once the library has finished with the buffers. From any thread, at any time. */
+  /** Only asks the library to end it. From any thread, at any time. */
   synchronized void cancel() {
-    if (cancellable) {
-      cancellable = false;
+    if (handle != 0) {
       Native.cancel(handle);
     }
   }
 
-  /** Once, after it has ended. */
-  synchronized Result finish() {
-    cancellable = false;
-    Result result = new Result(handle, features, statusCount, timed, rows, vectors);
-    floor.accumulateAndGet(result.version(), Math::max);
-    return result;
+  synchronized void noteEnd() {
+    inFlight = false;
+  }
+
+  synchronized boolean hasStarted() {
+    return started;
+  }
+
+  synchronized boolean hasEnded() {
+    return !inFlight;
+  }
+
+  /** After it has ended. Throws its error, if it has one. */
+  synchronized Result result() {
+    return new Result(handle, features, statusCount, timed, rows, vectors);
+  }
+
+  /** Fills the buffers of a call with a mailbox, which has a result. */
+  synchronized void write() {
+    Native.write(handle);
+  }
+
+  synchronized boolean freeIfEnded() {
+    if (!inFlight) {
+      Native.free(handle);
+      handle = 0;
+    }
+    return !inFlight;
   }
 }

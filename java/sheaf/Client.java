@@ -49,7 +49,7 @@ public final class Client extends Reader implements AutoCloseable {
 
   private Client(long client, long minVersion) {
     super(new Connection(client), null);
-    floor.set(minVersion);
+    floor.raise(minVersion);
   }
 
   public static Client connect(Path cluster) {
@@ -64,7 +64,10 @@ public final class Client extends Reader implements AutoCloseable {
     return new Client(client, options.minVersion);
   }
 
-  /** The newest version that the client has returned. Give it to another as {@link Options#minVersion}. */
+  /**
+   * The newest version that the client has returned or described. Give it to another as {@link
+   * Options#minVersion}.
+   */
   public long floor() {
     return floor.get();
   }

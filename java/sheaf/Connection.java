@@ -47,20 +47,22 @@ final class Connection {
     }
   }
 
-  CompletableFuture<Result> submit(Long exact, Call call) {
-    long ticket = tickets.incrementAndGet();
-    Pending future = new Pending(call);
-    pending.put(ticket, future);
-    Call started = null;
+  CompletableFuture<Result> submit(Long exact, Call call, Floor floor) {
+    Long ticket = tickets.incrementAndGet();
+    Pending future = new Pending(call, floor, () -> use(exact, call::repeat));
     try {
-      started = use(exact, handle -> call.start(handle, mailbox, ticket));
+      pending.put(ticket, future);
+      use(exact, handle -> call.start(handle, mailbox, ticket));
       return future;
-    } catch (SheafException refusal) {
-      return CompletableFuture.failedFuture(refusal);
-    } finally {
-      if (started == null) {
+    } catch (RuntimeException | Error failure) {
+      if (!call.hasStarted()) {
         pending.remove(ticket);
       }
+      future.completeExceptionally(failure);
+      if (failure instanceof SheafException) {
+        return future;
+      }
+      throw failure;
     }
   }
 
@@ -84,9 +86,27 @@ final class Connection {
     }
   }
 
+  /** Nothing would replace this thread, so it repeats whichever step a full heap has interrupted. */
   private void completeFutures() {
-    for (long ticket = Native.take(mailbox); ticket != 0; ticket = Native.take(mailbox)) {
-      pending.remove(ticket).deliver();
+    long ticket = 0;
+    Pending future = null;
+    while (true) {
+      try {
+        if (ticket == 0 && (ticket = Native.take(mailbox)) == 0) {
+          return;
+        }
+        if (future == null) {
+          future = pending.get(ticket);
+          future.noteEnd();
+        }
+        if (future.deliver()) {
+          pending.remove(ticket);
+        }
+        ticket = 0;
+        future = null;
+      } catch (Error shortage) {
+        Thread.yield();
+      }
     }
   }
 }

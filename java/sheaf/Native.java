@@ -78,34 +78,42 @@ final class Native {
 
   static native void close(long client);
 
+  static native long floor(long client);
+
   /** The numbers get the version, and whether it is in doubt. */
   static native void describeVersion(long client, long[] numbers);
 
-  /** The numbers get the three of a shape, and the row count. */
+  /** The numbers get the three of a shape, the row count, and the mark. */
   static native void describeTable(long client, byte[] table, long[] numbers);
 
-  /** The numbers get the version. */
+  /** The numbers get the version, and the mark. */
   static native byte[] metadata(long client, byte[] key, long[] numbers);
 
   /**
-   * Copies the arrays, and borrows the buffers until the call has ended. {@code pools} has each feature's bag
-   * count and mode, or is empty. Unless {@code mailbox} is 0, it gets the ticket at the end.
+   * Copies the arrays, and borrows the buffers until the call is freed. {@code pools} has each feature's bag
+   * count and mode, or is empty. Unless {@code mailbox} is 0, it gets the ticket at the end, and only {@link
+   * #write} touches the buffers.
    */
   static native long start(long client, byte[] tables, int[] lengths, long[] ids, int[] pools,
       int[] bagLengths, float[] weights, long deadlineUs, long minVersion, boolean allowPartial,
       boolean timing, ByteBuffer rows, FloatBuffer vectors, long mailbox, long ticket);
 
-  /** Whether the call has ended. Once it says so, only {@link #finish} may follow. */
+  static native void repeat(long client, long call);
+
+  /** Whether a call with no mailbox has ended. It says so once. */
   static native boolean await(long call, int timeoutMs);
 
-  /** Returns once the call has ended. Only {@link #finish} may follow. */
   static native void cancel(long call);
 
   /**
-   * Frees a call that has ended, and whose ticket has been taken. Throws its error, or returns its slowest
-   * peer. {@link Result} reads the arrays.
+   * Throws the error of a call that has ended, or returns its slowest peer. {@link Result} reads the arrays.
    */
-  static native byte[] finish(long call, long[] numbers, int[] shapes, byte[] statuses);
+  static native byte[] read(long call, long[] numbers, int[] shapes, byte[] statuses);
+
+  static native void write(long call);
+
+  /** Once it has ended, and its ticket has been taken. Accepts 0. */
+  static native void free(long call);
 
   static native long newMailbox();
 

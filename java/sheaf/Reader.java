@@ -5,21 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 
 /**
  * A {@link Client}, or one of its snapshots. Any thread may use it. A failure is a {@link SheafException}.
  */
 public sealed class Reader permits Client {
-  /** See {@link Result#inDoubt}. */
+  /** Each description has the mark of {@link Result#inDoubt}. */
   public record Version(long number, boolean inDoubt) {}
 
-  public record Table(Shape shape, long rows) {}
+  public record Table(Shape shape, long rows, boolean inDoubt) {}
 
-  public record Metadata(String value, long version) {}
+  public record Metadata(String value, long version, boolean inDoubt) {}
 
   final Connection connection;
-  final AtomicLong floor = new AtomicLong(); // follows the library's, and outlives it
+  final Floor floor = new Floor();
   private final Long exact; // null for the newest version
 
   Reader(Connection connection, Long exact) {
@@ -42,8 +42,10 @@ public sealed class Reader permits Client {
    * @param vectors gets {@code dim} floats for each bag, in the native byte order; may be null likewise
    */
   public final Result lookup(Request request, ByteBuffer rows, FloatBuffer vectors) {
-    Call call = new Call(request, rows, vectors, floor);
-    return connection.use(exact, client -> call.start(client, 0, 0)).await();
+    Call call = new Call(request, rows, vectors);
+    Result result = connection.use(exact, client -> call.start(client, 0, 0)).await();
+    floor.raise(result.version());
+    return result;
   }
 
   /** For a request with no pooled feature. */
@@ -52,19 +54,18 @@ public sealed class Reader permits Client {
   }
 
   /**
-   * The same, without waiting. One thread completes all of a client's futures, never one of an older version
-   * after a newer one, so a stage that blocks needs an executor of its own.
+   * The same, without waiting. No future completes with an older version than any call has returned. One
+   * thread completes all of a client's futures, so a stage that blocks needs an executor of its own.
    *
-   * <p>Cancelling the future, or {@code orTimeout}, ends the lookup. The buffers may have been written by
-   * then, but not afterwards.
+   * <p>Cancelling the future, or {@code orTimeout}, ends the lookup, and the buffers are then not written.
    */
   public final CompletableFuture<Result> lookupAsync(Request request, ByteBuffer rows, FloatBuffer vectors) {
-    return connection.submit(exact, new Call(request, rows, vectors, floor));
+    return connection.submit(exact, new Call(request, rows, vectors), floor);
   }
 
   /** The version that a lookup would read now. Later calls read or describe no older one. */
   public final Version version() {
-    return connection.use(exact, client -> {
+    return describe(client -> {
       long[] numbers = new long[2];
       Native.describeVersion(client, numbers);
       return new Version(numbers[0], numbers[1] != 0);
@@ -73,17 +74,28 @@ public sealed class Reader permits Client {
 
   /** Describes a table of the version that a lookup would read now, for sizing buffers. */
   public final Table table(String name) {
-    return connection.use(exact, client -> {
-      long[] numbers = new long[4];
+    return describe(client -> {
+      long[] numbers = new long[5];
       Native.describeTable(client, Native.text(name), numbers);
-      return new Table(Shape.of((int) numbers[0], (int) numbers[1], (int) numbers[2]), numbers[3]);
+      return new Table(
+          Shape.of((int) numbers[0], (int) numbers[1], (int) numbers[2]), numbers[3], numbers[4] != 0);
     });
   }
 
   /** What that version's publisher gave as {@code key}. Fails with NOT_FOUND if there is no such key. */
   public final Metadata metadata(String key) {
-    long[] version = new long[1];
-    byte[] value = connection.use(exact, client -> Native.metadata(client, Native.text(key), version));
-    return new Metadata(new String(value, UTF_8), version[0]);
+    long[] numbers = new long[2];
+    byte[] value = describe(client -> Native.metadata(client, Native.text(key), numbers));
+    return new Metadata(new String(value, UTF_8), numbers[0], numbers[1] != 0);
+  }
+
+  private <T> T describe(LongFunction<T> ask) {
+    return connection.use(exact, client -> {
+      T description = ask.apply(client);
+      if (exact == null) {
+        floor.raise(Native.floor(client));
+      }
+      return description;
+    });
   }
 }

@@ -40,14 +40,14 @@ public final class Result {
   private final FloatBuffer vectors;
   private final byte[] slowestPeer; // null unless timed
 
-  /** Frees the call, and throws its error if it has one. */
+  /** Throws the call's error, if it has one. */
   Result(long call, Request.Feature[] features, int statusCount, boolean timed, ByteBuffer rows,
       FloatBuffer vectors) {
     this.rows = rows != null ? rows : NO_ROWS;
     this.vectors = vectors != null ? vectors : NO_ROWS.asFloatBuffer();
     shapes = new int[3 * features.length];
     statuses = new byte[statusCount];
-    byte[] peer = Native.finish(call, numbers, shapes, statuses);
+    byte[] peer = Native.read(call, numbers, shapes, statuses);
     slowestPeer = timed ? peer : null;
     starts = new Start[features.length + 1];
     starts[0] = new Start(0, 0, 0, 0);

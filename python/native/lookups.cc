@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -55,7 +56,7 @@ class Mailbox {
   // (ticket, reply or exception), in the order that they finished.
   nb::list Drain() {
     if (guard_.forked()) return {};  // an inherited loop still watches it, but the signal is the parent's
-    std::vector<std::pair<uint64_t, Reply>> taken;
+    std::list<std::pair<uint64_t, Reply>> taken;
     {
       const std::lock_guard lock(mutex_);
       eventfd_t count = 0;
@@ -74,7 +75,7 @@ class Mailbox {
   ProcessGuard guard_;
   const int descriptor_;
   std::mutex mutex_;
-  std::vector<std::pair<uint64_t, Reply>> replies_;  // guarded by mutex_
+  std::list<std::pair<uint64_t, Reply>> replies_;  // guarded by mutex_
 };
 
 // Python's handle on a mailbox. Lookups in flight share the mailbox itself, and so need no GIL to let go.
@@ -88,8 +89,10 @@ struct Flight {
   std::vector<Destination> out;
   std::unique_ptr<Reader> snapshot;
   std::stop_source stop;
-  std::mutex mutex;
-  bool wanted = true;  // guarded by mutex; until the answer has been copied, or the lookup abandoned
+  std::shared_ptr<Mailbox> mailbox;
+  uint64_t ticket = 0;
+  Time began = Now();
+  std::atomic<bool> wanted = false;  // until it has an answer, or is abandoned
 };
 
 // Keeps the arrays of `out` for as long as they may be written.
@@ -101,14 +104,11 @@ class FlightHandle {
   FlightHandle& operator=(const FlightHandle&) = delete;
   ~FlightHandle() { Abandon(); }
 
-  // Cancels the lookup, unless it has ended. Nothing is written once this has returned.
+  // Cancels the lookup, unless it has ended.
   void Abandon() {
-    if (guard_.forked()) return;
-    std::unique_lock lock(flight_->mutex);
-    if (!std::exchange(flight_->wanted, false)) return;
-    lock.unlock();
-    flight_->stop.request_stop();
+    if (!guard_.forked() && flight_->wanted.exchange(false)) flight_->stop.request_stop();
   }
+  const std::shared_ptr<Flight>& flight() const { return flight_; }
   const nb::object& arrays() const { return arrays_; }
 
  private:
@@ -165,7 +165,7 @@ class Connection {
 
   void SetInDoubt(bool in_doubt) const { dynamic_cast<InMemoryClient&>(*Open()).SetInDoubt(in_doubt); }
 
-  uint64_t Floor() const { return Open()->floor(); }
+  uint64_t Floor() { return given_ = Open()->floor(); }
 
   // In the order of the fields of sheaf.ClientMetrics.
   nb::tuple Metrics() const {
@@ -189,11 +189,12 @@ class Connection {
                           peers, metrics.in_doubt);
   }
 
-  nb::tuple Describe(std::optional<uint64_t> version) const {
+  nb::tuple Describe(std::optional<uint64_t> version) {
     const auto client = Open();
     const auto ended = [this] { return Interrupted() || closing_.stop_requested(); };
     const VersionInfo info = *RunWithoutGil(
         [&] { return DescribeUnless(version ? *client->Snapshot(*version) : *client, ended); });
+    if (!version) given_ = std::max(given_, info.version);
     nb::list tables;
     for (const TableInfo& table : info.tables) {
       tables.append(
@@ -229,6 +230,7 @@ class Connection {
     if (PyErr_Occurred() != nullptr) throw nb::python_error();
     log_->Deliver();
     RaiseIfFailed(reply.status());
+    if (!version) given_ = std::max(given_, reply.version());
     return nb::make_tuple(parsed.names, std::move(reply), to.arrays);
   }
 
@@ -246,20 +248,41 @@ class Connection {
     if (version) flight->snapshot = client->Snapshot(*version);
     const nb::object handle =
         nb::cast(new FlightHandle(flight, destinations.arrays), nb::rv_policy::take_ownership);
-    Request asked = flight->query.request();
-    asked.cancel = flight->stop.get_token();
-    (version ? *flight->snapshot : *client)
-        .LookupAsync(asked, [flight, mailbox = to.mailbox, ticket](const Answer& answer) {
-          const std::lock_guard lock(flight->mutex);
-          if (!std::exchange(flight->wanted, false)) return;
-          Reply reply;
-          reply.Fill(flight->query, answer, flight->out);
-          mailbox->Post(ticket, std::move(reply));
-        });
+    flight->mailbox = to.mailbox;
+    flight->ticket = ticket;
+    Send(*client, flight, flight->query.deadline);
     return nb::make_tuple(parsed.names, handle);
   }
 
+  // The task is about to return the reply. While that waited for the loop, a blocking call or another loop
+  // may have returned a newer version. Then the lookup is sent again, with the same ticket, and this is
+  // false.
+  bool Accept(const FlightHandle& handle, const Reply& reply) {
+    const std::shared_ptr<Flight>& flight = handle.flight();
+    if (!flight->snapshot && reply.version() < given_) {
+      const auto spent = std::chrono::ceil<std::chrono::microseconds>(Now() - flight->began);
+      Send(*Open(), flight, std::max(flight->query.deadline - spent, 1us));
+      return false;
+    }
+    if (!flight->snapshot) given_ = reply.version();
+    reply.WriteTo(flight->out);
+    return true;
+  }
+
  private:
+  static void Send(Client& client, const std::shared_ptr<Flight>& flight, std::chrono::microseconds allowed) {
+    Request asked = flight->query.request();
+    asked.deadline = allowed;
+    asked.cancel = flight->stop.get_token();
+    flight->wanted = true;
+    (flight->snapshot ? *flight->snapshot : client).LookupAsync(asked, [flight](const Answer& answer) {
+      if (!flight->wanted.exchange(false)) return;
+      Reply reply;
+      reply.Stage(flight->query, answer, flight->out);
+      flight->mailbox->Post(flight->ticket, std::move(reply));
+    });
+  }
+
   // A blocking lookup or Describe() in another thread keeps the client until it has been cancelled.
   void Release() {
     if (!guard_.forked()) closing_.request_stop();
@@ -279,6 +302,7 @@ class Connection {
   QueryParser parser_;
   std::shared_ptr<LogQueue> log_ = std::make_shared<LogQueue>();
   std::shared_ptr<Client> client_;  // guarded by the GIL
+  uint64_t given_ = 0;              // likewise; the newest version that the program has seen
 };
 
 }  // namespace
@@ -306,6 +330,7 @@ void BindLookups(nb::module_& module) {
                     std::string>())
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
+      .def("accept", &Connection::Accept)
       .def("metrics", &Connection::Metrics)
       .def("describe", &Connection::Describe, "version"_a.none())
       .def("lookup", &Connection::Lookup, nb::arg().none(), nb::arg().none(), nb::arg().none(),

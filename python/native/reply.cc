@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/out_of_memory.h"
+#include "batch/lookup.h"
 #include "batch/pooler.h"
 #include "numpy_api.h"
 
@@ -75,6 +76,26 @@ void Reply::Fill(const Query& query, const Answer& answer, std::span<const Desti
     if (query.timing) timing_ = *answer.timing();
     return query.pooled ? Pool(query, answer) : Copy(query.request(), answer, out);
   });
+}
+
+void Reply::Stage(const Query& query, const Answer& answer, std::span<const Destination> out) {
+  Fill(query, answer, {});
+  if (!status_.ok() || out.empty()) return;
+  status_ = UnlessOutOfMemory([&] {
+    return CheckDestinations(query.request(), answer.shapes(), WithPackedRows(out, answer.shapes()));
+  });
+}
+
+void Reply::WriteTo(std::span<const Destination> out) const {
+  for (size_t i = 0; i < out.size(); ++i) {
+    const Feature& from = features_[i];
+    const size_t row_bytes = from.shape.row_bytes();
+    const size_t stride = StrideOf(out[i]);
+    const size_t run = stride == row_bytes ? from.ids : 1;
+    for (size_t row = 0; row < from.ids; row += run)
+      std::memcpy(&out[i].rows[row * stride], data_.data() + from.rows_at + (row * row_bytes),
+                  run * row_bytes);
+  }
 }
 
 Status Reply::Copy(const Request& request, const Answer& answer, std::span<const Destination> out) {

@@ -20,7 +20,11 @@ class Reply {
  public:
   // With `out`, the rows go there, and the reply holds only the statuses.
   void Fill(const Query& query, const Answer& answer, std::span<const Destination> out);
+  // Likewise, but it only checks `out`, and keeps the rows for WriteTo().
+  void Stage(const Query& query, const Answer& answer, std::span<const Destination> out);
+  void WriteTo(std::span<const Destination> out) const;
   const Status& status() const { return status_; }
+  uint64_t version() const { return version_; }
 
   // Adds the class, and the base of LookupResult, to the module.
   static void Bind(nb::module_& module);

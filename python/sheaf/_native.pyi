@@ -46,7 +46,7 @@ class Mailbox:
 class Flight:
     @property
     def arrays(self) -> list[NDArray[Any]] | None: ...
-    # Cancels the lookup, unless it has ended. Nothing is written afterwards.
+    # Cancels the lookup, unless it has ended.
     def abandon(self) -> None: ...
 
 class Connection:
@@ -102,6 +102,8 @@ class Connection:
         ticket: int,
         /,
     ) -> tuple[tuple[str, ...], Flight]: ...
+    # Fills `out`. Or, if a newer version has been returned meanwhile, sends the lookup again.
+    def accept(self, flight: Flight, reply: Reply, /) -> bool: ...
 
 class Part:
     def write(

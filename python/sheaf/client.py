@@ -164,7 +164,10 @@ class Reader:
                 inbox.mailbox,
                 ticket,
             )
-            return LookupResult(tables, await inbox.expect(ticket), flight.arrays)
+            while True:
+                reply = await inbox.expect(ticket)
+                if self._connection.accept(flight, reply):
+                    return LookupResult(tables, reply, flight.arrays)
         finally:
             if flight is not None:
                 flight.abandon()
@@ -212,7 +215,7 @@ class Client(Reader):
 
     @property
     def floor(self) -> int:
-        """The newest version handed over so far. Pass it to another client as `min_version`."""
+        """The newest version returned or described so far. Pass it to another client as `min_version`."""
         return self._connection.floor()
 
     def metrics(self) -> ClientMetrics:

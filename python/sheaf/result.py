@@ -115,7 +115,7 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         """A new float32 array of `[ids, dim]`, with the values of rows of any element type."""
         refuse_tracing()
         rows = np.ascontiguousarray(self._bits(table)).view(np.uint8)
-        return self._reply.dequantized(self._position(table), rows)
+        return _native.Reply.dequantized(self._reply, self._position(table), rows)
 
     def status(self, table: str | int) -> NDArray[np.uint8]:
         """The RowStatus of each of the table's IDs."""

@@ -88,6 +88,12 @@ Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows,
 
 Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
                  std::span<const Destination> features, std::span<RowStatus> statuses) {
+  SHEAF_TRY(CheckDestinations(request, shapes, features));
+  return CheckRoom(0, request.ids.size(), {}, statuses);
+}
+
+Status CheckDestinations(const Request& request, std::span<const TableShape> shapes,
+                         std::span<const Destination> features) {
   if (features.size() != shapes.size()) {
     return Error(Code::kInvalidArgument, "the request has ", shapes.size(), " features, but there are ",
                  features.size(), " destinations");
@@ -109,7 +115,7 @@ Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
     if (count > 0 && (to.rows.size() < row_bytes || (to.rows.size() - row_bytes) / StrideOf(to) < count - 1))
       return wrong("has no room for ", count, " rows");
   }
-  return CheckRoom(0, request.ids.size(), {}, statuses);
+  return {};
 }
 
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,

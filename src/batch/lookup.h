@@ -98,6 +98,9 @@ Status CheckRoom(size_t row_bytes, size_t id_count, std::span<std::byte> rows, s
 // The same for Answer::ScatterTo(), where the request's features have these shapes.
 Status CheckRoom(const Request& request, std::span<const TableShape> shapes,
                  std::span<const Destination> features, std::span<RowStatus> statuses);
+// Of that, all but the statuses.
+Status CheckDestinations(const Request& request, std::span<const TableShape> shapes,
+                         std::span<const Destination> features);
 
 inline size_t StrideOf(const Destination& to) { return to.stride != 0 ? to.stride : to.shape.row_bytes(); }
 

@@ -9,6 +9,10 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "batch/denial.h"
+#include "batch/pooler.h"
+#include "capi/staging.h"
+#include "client/describe.h"
 #include "client/host_code.h"
 #include "model/model_name.h"
 #include "sheaf/client.h"
@@ -150,12 +154,13 @@ class Call {
   }
 
   const Request& request() const { return request_; }
+  void StageIn(StagedOutput* staged) { staged_ = staged; }
 
   sheaf_code Finish(const Answer& answer, void* outcome, size_t outcome_size, sheaf_error* error) const {
     if (!answer.status().ok()) return Report(answer.status(), error);
     const std::span statuses(reinterpret_cast<RowStatus*>(output_.statuses), request_.ids.size());
     const UseReserve reserve;
-    const Result<LookupStats> copied = Copy(answer, statuses);
+    const Result<LookupStats> copied = UnlessOutOfMemory([&] { return Copy(answer, statuses); });
     if (!copied.ok()) return Report(copied.status(), error);
     if (output_.shapes != nullptr) std::ranges::transform(answer.shapes(), output_.shapes, ToC);
     if (output_.timing != nullptr) *output_.timing = TimingOf(*answer.timing(), *copied);
@@ -179,11 +184,29 @@ class Call {
   }
 
   Result<LookupStats> Copy(const Answer& answer, std::span<RowStatus> statuses) const {
+    if (staged_ != nullptr) return Stage(answer, statuses);
     if (output_.pooling != nullptr) return answer.PoolTo(pooling_, statuses);
     if (output_.destinations != nullptr) return answer.ScatterTo(destinations_, statuses);
     return answer.CopyTo({static_cast<std::byte*>(output_.rows), output_.rows_capacity}, statuses);
   }
 
+  Result<LookupStats> Stage(const Answer& answer, std::span<RowStatus> statuses) const {
+    if (output_.pooling == nullptr) {
+      staged_->rows = Buffer(std::min(answer.row_bytes(), output_.rows_capacity));
+      return answer.CopyTo(staged_->rows.span(), statuses);
+    }
+    SHEAF_ASSIGN(size_t floats, PooledFloats(pooling_, request_.lengths, answer.shapes()));
+    floats = std::min(floats, pooling_.vectors.size());
+    staged_->vectors = Buffer(floats * sizeof(float));
+    staged_->rows =
+        Buffer(std::min(UnpooledBytes(pooling_, request_.lengths, answer.shapes()), pooling_.rows.size()));
+    Pooling pooling = pooling_;
+    pooling.vectors = {staged_->vectors.as<float>(), floats};
+    pooling.rows = staged_->rows.span();
+    return answer.PoolTo(pooling, statuses);
+  }
+
+  StagedOutput* staged_ = nullptr;
   std::vector<std::string> tables_;
   std::vector<Destination> destinations_;
   sheaf_output output_{};
@@ -212,6 +235,29 @@ sheaf_code Try(sheaf_error* error, const Work& work) {
   if (IsReserveLow()) return Report({Code::kNoSpace, "out of memory"}, error);
   const UseReserve reserve;
   return Report(UnlessOutOfMemory(work), error);
+}
+
+void StartLookup(sheaf_client* client, const sheaf_request* request, size_t request_size,
+                 const sheaf_output* output, size_t output_size, StagedOutput* staged, sheaf_callback done,
+                 size_t outcome_size, void* context) {
+  std::unique_ptr<AsyncCall> owner;
+  sheaf_error error;
+  const sheaf_code code = Try(&error, [&] {
+    if (outcome_size > kMostOutcomeBytes)
+      return Error(Code::kInvalidArgument, "sheaf_outcome cannot have ", outcome_size, " bytes");
+    owner = std::make_unique<AsyncCall>();
+    owner->done = done;
+    owner->context = context;
+    owner->call.StageIn(staged);
+    return owner->call.Prepare(request, request_size, output, output_size);
+  });
+  if (code != SHEAF_OK) return done(context, nullptr, &error);
+  // A plain pointer fits in the callback without an allocation, and it is called exactly once.
+  const AsyncCall* call = owner.release();
+  client->reader().LookupAsync(call->call.request(), [call](const Answer& answer) {
+    (*call)(answer);
+    delete call;
+  });
 }
 
 ClientOptions Convert(const sheaf_options& options) {
@@ -244,12 +290,32 @@ Status Connect(const sheaf_options* their_options, size_t size, sheaf_client*& c
   return {};
 }
 
-Status CopyMetadata(Reader& reader, const char* key, std::span<char> value, uint64_t* number) {
+// What a snapshot describes is true of its version, whether or not that is in doubt.
+bool MayBeOutdated(const sheaf_client& client, const VersionInfo& version) {
+  return version.in_doubt && !client.snapshot;
+}
+
+// A caller that has no room for the mark gets no description that needs it.
+Result<VersionInfo> Describe(const sheaf_client& client, bool* in_doubt) {
+  SHEAF_ASSIGN(VersionInfo version, client.reader().Describe());
+  if (in_doubt != nullptr) {
+    *in_doubt = version.in_doubt;
+  } else if (MayBeOutdated(client, version)) {
+    return Error(Code::kUnavailable, DoubtNotice(version.version),
+                 "; the functions that end in _marked describe it");
+  }
+  return version;
+}
+
+Status CopyMetadata(const sheaf_client& client, const char* key, std::span<char> value, uint64_t* number,
+                    bool* in_doubt) {
   static_assert(SHEAF_METADATA_BYTES >= kMaxMetadataBytes);  // of which the key takes at least one
-  SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
+  SHEAF_ASSIGN(const VersionInfo version, Describe(client, in_doubt));
   const auto found = version.meta.find(key);
-  if (found == version.meta.end())
-    return Error(Code::kNotFound, "version ", version.version, " has no metadata '", key, "'");
+  if (found == version.meta.end()) {
+    return Denial(Error(Code::kNotFound, "version ", version.version, " has no metadata '", key, "'"),
+                  MayBeOutdated(client, version));
+  }
   const std::string& text = found->second;
   if (text.size() >= value.size())
     return Error(Code::kInvalidArgument, "the value needs ", text.size() + 1, " bytes");
@@ -258,22 +324,23 @@ Status CopyMetadata(Reader& reader, const char* key, std::span<char> value, uint
   return {};
 }
 
-Status Describe(Reader& reader, uint64_t& number, bool& in_doubt) {
-  SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
+Status DescribeNumber(const sheaf_client& client, uint64_t& number, bool* in_doubt) {
+  SHEAF_ASSIGN(const VersionInfo version, Describe(client, in_doubt));
   number = version.version;
-  in_doubt = version.in_doubt;
   return {};
 }
 
-Status Describe(Reader& reader, const char* table, sheaf_shape* shape, uint64_t* rows) {
-  SHEAF_ASSIGN(const VersionInfo version, reader.Describe());
+Status DescribeTable(const sheaf_client& client, const char* table, sheaf_shape* shape, uint64_t* rows,
+                     bool* in_doubt) {
+  SHEAF_ASSIGN(const VersionInfo version, Describe(client, in_doubt));
   for (const TableInfo& info : version.tables) {
     if (info.name != table) continue;
     *shape = ToC(info.shape);
     if (rows != nullptr) *rows = info.rows;
     return {};
   }
-  return Error(Code::kUnknownTable, "version ", version.version, " has no table '", table, "'");
+  return Denial(Error(Code::kUnknownTable, "version ", version.version, " has no table '", table, "'"),
+                MayBeOutdated(client, version));
 }
 
 // With all that its pointers point to.
@@ -357,21 +424,29 @@ void sheaf_metrics_free(const sheaf_metrics* metrics) {
 
 sheaf_code sheaf_describe_version(sheaf_client* client, uint64_t* version, bool* in_doubt,
                                   sheaf_error* error) {
-  return Report(UnlessOutOfMemory([&] { return sheaf::Describe(client->reader(), *version, *in_doubt); }),
-                error);
+  return Report(UnlessOutOfMemory([&] { return sheaf::DescribeNumber(*client, *version, in_doubt); }), error);
+}
+
+sheaf_code sheaf_describe_table_marked(sheaf_client* client, const char* table, sheaf_shape* shape,
+                                       uint64_t* rows, bool* in_doubt, sheaf_error* error) {
+  return Report(
+      UnlessOutOfMemory([&] { return sheaf::DescribeTable(*client, table, shape, rows, in_doubt); }), error);
+}
+
+sheaf_code sheaf_metadata_marked(sheaf_client* client, const char* key, char* value, size_t capacity,
+                                 uint64_t* version, bool* in_doubt, sheaf_error* error) {
+  const auto copy = [&] { return sheaf::CopyMetadata(*client, key, {value, capacity}, version, in_doubt); };
+  return Report(UnlessOutOfMemory(copy), error);
 }
 
 sheaf_code sheaf_describe_table(sheaf_client* client, const char* table, sheaf_shape* shape, uint64_t* rows,
                                 sheaf_error* error) {
-  return Report(UnlessOutOfMemory([&] { return sheaf::Describe(client->reader(), table, shape, rows); }),
-                error);
+  return sheaf_describe_table_marked(client, table, shape, rows, nullptr, error);
 }
 
 sheaf_code sheaf_metadata(sheaf_client* client, const char* key, char* value, size_t capacity,
                           uint64_t* version, sheaf_error* error) {
-  return Report(UnlessOutOfMemory(
-                    [&] { return sheaf::CopyMetadata(client->reader(), key, {value, capacity}, version); }),
-                error);
+  return sheaf_metadata_marked(client, key, value, capacity, version, nullptr, error);
 }
 
 sheaf_code sheaf_dequantize(const sheaf_shape* shape, const void* rows, size_t rows_bytes, float* values,
@@ -401,22 +476,12 @@ sheaf_code sheaf_lookup_sized(sheaf_client* client, const sheaf_request* request
 void sheaf_lookup_async_sized(sheaf_client* client, const sheaf_request* request, size_t request_size,
                               const sheaf_output* output, size_t output_size, sheaf_callback done,
                               size_t outcome_size, void* context) {
-  std::unique_ptr<sheaf::AsyncCall> owner;
-  sheaf_error error;
-  const sheaf_code code = sheaf::Try(&error, [&] {
-    if (outcome_size > sheaf::kMostOutcomeBytes)
-      return sheaf::Error(sheaf::Code::kInvalidArgument, "sheaf_outcome cannot have ", outcome_size,
-                          " bytes");
-    owner = std::make_unique<sheaf::AsyncCall>();
-    owner->done = done;
-    owner->context = context;
-    return owner->call.Prepare(request, request_size, output, output_size);
-  });
-  if (code != SHEAF_OK) return done(context, nullptr, &error);
-  // A plain pointer fits in the callback without an allocation, and it is called exactly once.
-  const sheaf::AsyncCall* call = owner.release();
-  client->reader().LookupAsync(call->call.request(), [call](const sheaf::Answer& answer) {
-    (*call)(answer);
-    delete call;
-  });
+  sheaf::StartLookup(client, request, request_size, output, output_size, nullptr, done, outcome_size,
+                     context);
+}
+
+void sheaf::LookupStaged(sheaf_client* client, const sheaf_request& request, const sheaf_output& output,
+                         StagedOutput& staged, sheaf_callback done, void* context) {
+  StartLookup(client, &request, sizeof request, &output, sizeof output, &staged, done, sizeof(sheaf_outcome),
+              context);
 }

@@ -125,6 +125,17 @@ Result<VersionRead> AskForCurrent(Engine& engine, const InterruptHook& interrupt
   return current;
 }
 
+// False if a newer version has passed first. A callback cannot wait, since it may be an older hand-over.
+bool PassesGate(VersionGate& gate, uint64_t version, bool in_callback) {
+  using enum VersionGate::Awaits;
+  const UseReserve reserve;
+  for (const Time insist_at = Now() + kLongestHold;; std::this_thread::sleep_for(200us)) {
+    const VersionGate::Awaits usual = Now() < insist_at ? kLookups : kHandOvers;
+    const VersionGate::Verdict verdict = gate.Describe(version, in_callback ? kNothing : usual);
+    if (verdict != VersionGate::Verdict::kHold) return verdict == VersionGate::Verdict::kHandOver;
+  }
+}
+
 // Whether a lookup may start. If not, it has been answered. Needs the reserve.
 bool Admit(const ProcessGuard& process, const AnswerCallback& done) {
   Status refusal = process.Check();
@@ -253,11 +264,12 @@ class OrderedClient final : public Client, public InterruptibleReader {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
       SHEAF_ASSIGN(const VersionRead current, AskForCurrent(*engine_, interrupted));
-      const uint64_t floor = std::max(current.number, gate_->newest_seen());
-      SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor));
-      gate_->AskFor(info.version);
-      info.in_doubt = current.in_doubt;
-      return info;
+      for (;;) {
+        const uint64_t floor = std::max(current.number, gate_->newest_seen());
+        SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor));
+        info.in_doubt = current.in_doubt;
+        if (PassesGate(*gate_, info.version, engine_->OwnsThisThread())) return info;
+      }
     });
   }
   uint64_t floor() const override { return gate_->floor(); }

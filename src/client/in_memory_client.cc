@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/status.h"
+#include "batch/denial.h"
 #include "batch/lookup.h"
 #include "batch/pooler.h"
 #include "model/manifest.h"
@@ -183,12 +184,13 @@ class MemoryClient final : public InMemoryClient {
     return number;
   }
 
-  Result<VersionInfo> DescribeVersion(std::optional<uint64_t> exact) const {
+  Result<VersionInfo> DescribeVersion(std::optional<uint64_t> exact) {
     const std::lock_guard lock(mutex_);
     VersionInfo info{.in_doubt = in_doubt_};
     SHEAF_ASSIGN(info.version, Choose(exact, 0));
     for (const auto& [name, table] : versions_[info.version - 1])
       info.tables.push_back({name, table->shape, table->rows.size()});
+    if (!exact) floor_ = info.version;
     return info;
   }
 
@@ -206,8 +208,10 @@ class MemoryClient final : public InMemoryClient {
     auto answer = std::make_shared<MemoryAnswer>(request, number, in_doubt_);
     for (const std::string& name : request.tables) {
       const auto table = version.find(name);
-      if (table == version.end())
-        return Error(Code::kUnknownTable, "version ", number, " has no table '", name, "'");
+      if (table == version.end()) {
+        return Denial(Error(Code::kUnknownTable, "version ", number, " has no table '", name, "'"),
+                      in_doubt_ && !exact);
+      }
       answer->Add(table->second->shape, unavailable_[name] ? nullptr : table->second);
     }
     if (answer->row_bytes() > kMaxAnswerBytes)

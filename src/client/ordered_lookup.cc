@@ -8,8 +8,6 @@
 namespace sheaf {
 namespace {
 
-constexpr Duration kLongestHold = 10ms;
-
 // One try. Once it has an answer, it is used only on the loop that delivered it.
 class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
  public:

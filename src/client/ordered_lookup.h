@@ -6,6 +6,9 @@
 
 namespace sheaf {
 
+// How long a newer version waits for older lookups, before it makes them start again.
+inline constexpr Duration kLongestHold = 10ms;
+
 // Submits the request with the gate's floor, and calls `done` when the gate allows. A held answer waits
 // briefly for older lookups, then insists. A stale one is looked up again in the time that is left.
 void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done);

@@ -46,9 +46,15 @@ void VersionGate::Leave(Place& place) {
   WakeThoseFree();
 }
 
-void VersionGate::AskFor(uint64_t version) {
+VersionGate::Verdict VersionGate::Describe(uint64_t version, Awaits awaits) {
   const std::lock_guard lock(mutex_);
+  if (version < oldest_allowed_) return Verdict::kStale;
   newest_seen_ = std::max(newest_seen_, version);
+  if (awaits != Awaits::kLookups) oldest_allowed_ = version;
+  const bool passes = awaits == Awaits::kNothing || !MustWait(version);
+  if (passes) floor_ = oldest_allowed_ = version;
+  WakeThoseFree();
+  return passes ? Verdict::kHandOver : Verdict::kHold;
 }
 
 uint64_t VersionGate::newest_seen() {

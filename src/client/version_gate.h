@@ -22,6 +22,9 @@ class VersionGate {
  public:
   enum class Verdict : uint8_t { kHandOver, kHold, kStale };
 
+  // What a description waits for, of older versions.
+  enum class Awaits : uint8_t { kLookups, kHandOvers, kNothing };
+
   // Owned by the lookup, and not moved between Enter() and Leave().
   class Place {
    public:
@@ -44,9 +47,9 @@ class VersionGate {
   Verdict Arrive(Place& place, uint64_t version, bool insist, std::function<void()> wake);
   void Leave(Place& place);
 
-  // Lookups that enter from now on ask for this version or a newer one.
-  void AskFor(uint64_t version);
-  // What they ask for. It is no lower than the floor.
+  // A description of `version` passes as an answer does, but takes no time. On kHold, repeat it soon.
+  Verdict Describe(uint64_t version, Awaits awaits);
+  // What lookups that enter now ask for. It is no lower than the floor.
   uint64_t newest_seen();
   // It takes no lock, so the child of a fork() may call it.
   uint64_t floor() const { return floor_; }

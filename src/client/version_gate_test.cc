@@ -37,6 +37,24 @@ TEST(VersionGate, AnAnswerThatInsistsMakesOlderOnesStale) {
   EXPECT_EQ(gate.Arrive(old_one, 1, true, nullptr), kStale);
 }
 
+TEST(VersionGate, ADescriptionRaisesTheFloorOnceOlderHandOversHaveEnded) {
+  using enum VersionGate::Awaits;
+  VersionGate gate(1);
+  VersionGate::Place handed;
+  VersionGate::Place late;
+  gate.Enter(handed, 0);
+  gate.Enter(late, 0);
+  EXPECT_EQ(gate.Describe(2, kLookups), kHold);
+  EXPECT_EQ(gate.Arrive(handed, 1, false, nullptr), kHandOver);
+  EXPECT_EQ(gate.Describe(2, kHandOvers), kHold);
+  EXPECT_EQ(gate.floor(), 1);
+  gate.Leave(handed);
+  EXPECT_EQ(gate.Describe(2, kHandOvers), kHandOver);
+  EXPECT_EQ(gate.floor(), 2);
+  EXPECT_EQ(gate.Arrive(late, 1, false, nullptr), kStale);
+  EXPECT_EQ(gate.Describe(1, kNothing), kStale);
+}
+
 // Lookups take random steps. A held one moves only if it was woken, or insists.
 TEST(VersionGate, NoInterleavingGoesBackOrGetsStuck) {
   enum class State : uint8_t { kIdle, kAsking, kHeld, kWoken, kHandingOver };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/memory_ledger.h"
+#include "batch/denial.h"
 #include "model/refusals.h"
 
 namespace sheaf {
@@ -85,9 +86,7 @@ void ParkedLookups::Review(const Routes& routes, Time now, std::vector<Answered>
     const bool is_unheard = is_unanswered || (!lookup.superseded && !currency.HasHeardSince(lookup.arrived));
     Status why = NoSuchVersion(routes, lookup);
     if (is_unheard) why = Error(Code::kUnavailable, "no server answers; when one last did, ", why.message());
-    if (why.code() == Code::kNotFound && currency.IsInDoubtSince(lookup.arrived))
-      why =
-          Error(Code::kUnavailable, "the servers that answer are cut off, and by their word ", why.message());
+    if (why.code() == Code::kNotFound) why = Denial(why, currency.IsInDoubtSince(lookup.arrived));
     AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(why);
     answered.push_back({std::move(lookup), std::move(answer)});
   }

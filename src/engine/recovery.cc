@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "batch/denial.h"
 #include "engine/explanations.h"
 
 namespace sheaf {
@@ -126,6 +127,8 @@ AnswerPtr Recovery::AnswerOf(const PendingBatch::Entry& entry, Time now) {
   if (AnswerPtr objection = inquiry_.ObjectionTo(lookup)) return objection;
   const bool has_word = inquiry_.HasWordFor(lookup, now);
   const auto fail = [&](const Status& why) { return FailureOf(batch_, lookup, why); };
+  if (entry.refusal.code() == Code::kUnknownTable && has_word)
+    return FailedAnswer(Denial(entry.refusal, lookup.if_current && batch_.word() != Word::kGiven));
   if (!entry.refusal.ok()) return has_word ? FailedAnswer(entry.refusal) : fail(WhyUnconfirmed(batch_, now));
 
   const Call* lacking = nullptr;

@@ -62,7 +62,7 @@ def scene(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFacto
     folder = tmp_path_factory.mktemp(request.param) / "cluster"
     with running_cluster(folder, "--shards", 1, "--routers", 1) as cluster:
         commands = LocalCluster(folder)
-        sheaf.publish(cluster, {"t": ROWS})
+        sheaf.publish(cluster, {"t": ROWS}, meta={"dense": "first.pt"})
         sheaf.publish(cluster, {"t": ROWS}, model="remade")
         held = sheaf.publish(cluster, {"t": ROWS}, hold=True)
         if request.param == "stale":

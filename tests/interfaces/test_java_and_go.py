@@ -57,6 +57,11 @@ def test_java(environment: dict[str, str], tmp_path: Path) -> None:
     assert output == "0 failed\n", output
 
 
+def test_javas_futures_outlast_a_full_heap(environment: dict[str, str], tmp_path: Path) -> None:
+    java, *arguments = build_java(ROOT / "java/FullHeapTest.java", tmp_path)
+    assert run(java, "-Xmx16m", "-XX:+UseSerialGC", *arguments, env=environment) == "7.0\n"
+
+
 def test_go(environment: dict[str, str]) -> None:
     """With 2 processors every lookup parks, and with 8 a few wait in C."""
     checked = environment | {"GOEXPERIMENT": "cgocheck2"}
