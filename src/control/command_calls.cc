@@ -5,6 +5,7 @@
 
 #include "control/caller_limits.h"
 #include "control/commands.h"
+#include "control/fitness.h"
 #include "control/init.h"
 #include "control/membership.h"
 #include "control/models.h"
@@ -20,6 +21,18 @@ constexpr Duration kRemovalRemembered = 60s;
 bool IsRemoval(const ChangeVersion& request) { return request.action == VersionAction::kDiscard; }
 bool IsRemoval(const DropModel&) { return true; }
 bool IsRemoval(const auto&) { return false; }
+
+// A sick disk may never.
+bool IsDoneStoring(const Term& term, const std::string& name, const CatalogStamp& stamp) {
+  const Heartbeat* report = term.fleet.LiveReport(name);
+  return report != nullptr && (!IsNewer(stamp, report->stored) || HasSickDisk(term, name));
+}
+
+bool AreLiveNodesDoneStoring(const Term& term, const CatalogStamp& stamp) {
+  return std::ranges::all_of(term.fleet.nodes(), [&](const auto& node) {
+    return !term.fleet.IsUp(node.first) || IsDoneStoring(term, node.first, stamp);
+  });
+}
 
 }  // namespace
 
@@ -123,7 +136,20 @@ Status CommandCalls::OnReserveStop(ReserveStop request, const Leader::Reply& rep
 
 Status CommandCalls::OnLimitCaller(LimitCaller request, const Leader::Reply& reply) {
   SHEAF_TRY(CheckWholeScope());
-  return Command(request, [&] { return ApplyCallerLimit(term_, request); }, Just(Encode(Empty())), reply);
+  return Command(
+      request, [&] { return ApplyCallerLimit(term_, request); }, OnceStored(request.ticket.attempt), reply);
+}
+
+CallAnswer CommandCalls::OnceStored(const Uid& attempt) {
+  return [this, attempt,
+          stamp = std::optional<CatalogStamp>()](bool overdue) mutable -> std::optional<Result<Bytes>> {
+    if (!stamp) stamp = WaitOf(attempt)->stamp();
+    const auto is_done = [&](const WitnessId& witness) { return IsDoneStoring(term_, witness.name, *stamp); };
+    if (HasMajority(*term_.saved, is_done) && (overdue || AreLiveNodesDoneStoring(term_, *stamp)))
+      return Encode(Empty());
+    if (!overdue) return std::nullopt;
+    return Status(Code::kUnavailable, "most witnesses have yet to store it");  // The caller asks again.
+  };
 }
 
 std::shared_ptr<RemovalWait> CommandCalls::WaitOf(const Uid& attempt) {
@@ -145,8 +171,9 @@ CallAnswer CommandCalls::OnceHeard(const Uid& attempt, Result<Bytes> answer) {
       const Heartbeat* report = term_.fleet.LiveReport(node.first);
       return report != nullptr && IsNewer(term_.saved->stamp, report->known);
     };
-    const bool is_unheard =
-        awaited || state_.publication->RoutersLackView() || std::ranges::any_of(term_.fleet.nodes(), lags);
+    const bool is_unheard = awaited || state_.publication->RoutersLackView() ||
+                            std::ranges::any_of(term_.fleet.nodes(), lags) ||
+                            !AreLiveNodesDoneStoring(term_, wait->stamp());
     if (is_unheard && term_.now() < until) return std::nullopt;
     if (!awaited) return answer;
     // Either has the caller ask again, but only kNotLeader tells it that its own command did nothing.

@@ -41,6 +41,8 @@ class CommandCalls {
   // Once the nodes and routers have the catalog too, or no lease, so that the caller's next lookup meets the
   // change. A node's lease can outlast a call, and the caller then repeats it.
   CallAnswer OnceHeard(const Uid& attempt, Result<Bytes> answer = Encode(Empty()));
+  // Once the nodes have the catalog on their disks, so that the change outlasts a crash with no leader.
+  CallAnswer OnceStored(const Uid& attempt);
 
   LeaderState& state_;
   Term& term_ = state_.term;

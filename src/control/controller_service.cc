@@ -201,8 +201,9 @@ Result<ClusterStatus> ControllerService::GetStatus() const {
   return leader_ ? leader_->GetStatus() : NotLeader();
 }
 
-void ControllerService::SetFounding(const Uid& founding) {
-  if (std::exchange(founding_, founding) != founding) security_.identity().SetFounding(founding);
+void ControllerService::SetFounding(const ClusterId& cluster) {
+  if (std::exchange(founding_, cluster) != cluster)
+    security_.identity().SetFounding(cluster.founding, cluster.ancestors);
 }
 
 // The leader never hears from these, so it cannot name them by itself.
@@ -228,6 +229,7 @@ void ControllerService::Handle(uint16_t type, const Bytes& payload, const Respon
   }
   if (!leader_) return responder.Fail(NotLeader());
   if (type == kGetStatus) ReportRefusals();
+  leader_->SetLeaseEnd(leadership_->lease_end());  // The machine may have been suspended since the tick.
   leader_->Handle(
       type, payload, Now(), [responder](const Result<Bytes>& reply) { responder.Finish(reply); },
       responder.Who(), responder.models());
@@ -244,7 +246,7 @@ void ControllerService::Tick() {
   leader_->SetLeaseEnd(leadership_->lease_end());
   leader_->Tick(Now(), UnixSeconds());
   if (auto write = leader_->TakeWrite()) leadership_->Save(*std::move(write));
-  SetFounding(leader_->founding());
+  SetFounding({.founding = leader_->founding(), .ancestors = leader_->ancestors()});
   last_tick_ = Now();
   if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
   if (last_tick_ - last_checks_ >= Leader::kTickInterval) CheckAddresses();

@@ -38,7 +38,7 @@ class ControllerService {
  private:
   Status NotLeader() const;
   void Handle(uint16_t type, const Bytes& payload, const Responder& responder);
-  void SetFounding(const Uid& founding);
+  void SetFounding(const ClusterId& cluster);
   void ReportRefusals();
   void KeepRoll(const std::stop_token& stop, ControllerNote own);
   void OnRoll(std::vector<ControllerNote> notes);
@@ -62,7 +62,7 @@ class ControllerService {
   std::optional<Leader> leader_;
   std::vector<ControllerNote> roll_;
   bool has_seen_takeover_ = false;
-  Uid founding_;
+  ClusterId founding_;
   EventLoop::Timer timer_;
   Time last_tick_;
   Time last_metrics_;

@@ -67,8 +67,13 @@ Status DraftCalls::Admit(const DraftRef& ref) const {
 Status DraftCalls::AwaitPhase(DraftRef ref, DraftPhase phase, const Leader::Reply& reply) {
   return calls_.Await(
       [this, ref = std::move(ref), phase](bool overdue) -> std::optional<Result<Bytes>> {
-        const Result<DraftStatus> status = state_.publication->Describe(ref);
+        Result<DraftStatus> status = state_.publication->Describe(ref);
         if (!status.ok()) return status.status();
+        // Without proof, most witnesses may be giving leases that the leader does not hear of.
+        if (status->phase == DraftPhase::kPublished && !state_.MayEdit()) {
+          status->phase = DraftPhase::kWarming;
+          status->detail = state_.WhyNotReady();
+        }
         if (status->phase < phase && !overdue) return std::nullopt;
         if (status->phase == DraftPhase::kPublished) state_.publication->OnConfirmed(status->number);
         return Encode(*status);

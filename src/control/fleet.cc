@@ -114,8 +114,9 @@ Duration Fleet::SilentFor(const std::string& name) const {
   return now_ - (found == nodes_.end() ? started_ : found->second.last_contact);
 }
 
-Duration Fleet::LeaseOf(const std::string& name) const {
-  return kNodeLease + (WasHeard(name) ? 0ms : kDeposedLeaderLingers);
+bool Fleet::MayHaveLease(const std::string& name) const {
+  return SilentFor(name) <= kNodeLease + (WasHeard(name) ? 0ms : kDeposedLeaderLingers) ||
+         now_ <= rivals_vouch_until_ + kNodeLease;
 }
 
 Lessees Fleet::FindLessees(const std::function<bool(const std::string&, uint64_t)>& counts) const {
@@ -202,7 +203,7 @@ Duration Fleet::RouterSilentFor(const std::string& name) const {
 
 bool Fleet::RouterLags(const std::string& name, uint64_t version, Revision revision) const {
   const auto found = routers_.find(name);
-  if (found == routers_.end()) return InElectionGrace();
+  if (found == routers_.end()) return InElectionGrace() || now_ < rivals_vouch_until_ + kRouterLease;
   // One that the leader cannot call may still be serving on its lease.
   const Router& router = found->second;
   const bool may_serve = IsRouterUp(name) || now_ - router.heard < kRouterLease;

@@ -20,6 +20,8 @@ namespace sheaf {
 inline constexpr Duration kSilenceGrace = 1s;
 // How long nodes get to find a new leader.
 inline constexpr Duration kElectionGrace = kHeartbeatTimeout + kSilenceGrace;
+// How long a leader speaks for the witnesses after most of them have reported.
+inline constexpr Duration kProofLasts = kHeartbeatHold + kSilenceGrace;
 inline constexpr Duration kRouterSilence = 3s;
 
 // Nodes that may be relying on a peer's answer. Valid until the next heartbeat.
@@ -90,8 +92,10 @@ class Fleet {
   bool IsExpected(const std::string& name) const;
   // Zero while it is expected. For a node that this leader never heard, the time since the election.
   Duration SilentFor(const std::string& name) const;
-  // For how much of that time it may rely on the answer of this leader, or of the one before.
-  Duration LeaseOf(const std::string& name) const;
+  // Whether it may be relying on the answer of this leader, or of another.
+  bool MayHaveLease(const std::string& name) const;
+  // Most witnesses have turned to this leader. One on another etcd has their proof for a little longer.
+  void OnProven() { rivals_vouch_until_ = now_ + kProofLasts; }
   // Those whom some peer reports to have a lease that `counts`, by that peer and the lease's version.
   Lessees FindLessees(const std::function<bool(const std::string& peer, uint64_t version)>& counts) const;
 
@@ -136,6 +140,7 @@ class Fleet {
   Random random_;
   Time started_;
   Time now_;
+  Time rivals_vouch_until_;
   std::map<std::string, Node> nodes_;
   std::map<std::string, Clash> clashes_;
   std::map<std::string, std::set<uint64_t>> disowned_;  // processes, by the name that they claim

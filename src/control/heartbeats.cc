@@ -53,7 +53,7 @@ Status Heartbeats::OnHeartbeat(Heartbeat heartbeat, const Leader::Reply& reply) 
 
 Status Heartbeats::OnRouterHeartbeat(RouterHeartbeat heartbeat, const Leader::Reply& reply) {
   if (heartbeat.router.name.empty()) return Error(Code::kInvalidArgument, "a router needs a name");
-  const auto terms = state_.MayEdit() && state_.SurelyLeads()
+  const auto terms = state_.MayEdit() && state_.SurelyLeads() && proof_.SpeaksForWitnesses()
                          ? state_.publication->TermsFor(heartbeat.router.name)
                          : std::nullopt;
   const std::optional<Duration> youngest = term_.fleet.AgeOfYoungestRouterBut(heartbeat.router.name);

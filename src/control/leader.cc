@@ -291,6 +291,10 @@ void Leader::Tick(Time now, int64_t unix_s) { impl_->Tick(now, unix_s); }
 bool Leader::busy() const { return impl_->busy(); }
 std::optional<EtcdRecord> Leader::TakeWrite() { return impl_->TakeWrite(); }
 Uid Leader::founding() const { return impl_->founding(); }
+std::vector<Uid> Leader::ancestors() const {
+  const std::shared_ptr<const Catalog>& catalog = impl_->term().in_force;
+  return catalog && catalog->stamp.cluster == founding() ? catalog->ancestors : std::vector<Uid>();
+}
 LeaderNotice Leader::NoticeFrom(const std::string& address) const { return impl_->NoticeFrom(address); }
 void Leader::OnSaved(Time now) { impl_->OnSaved(now); }
 bool Leader::HasTakenOver() const { return impl_->HasTakenOver(); }

@@ -55,6 +55,7 @@ class Leader {
 
   // What the controller's connections should demand of peers. Empty while it could still change.
   Uid founding() const;
+  std::vector<Uid> ancestors() const;  // of that founding, once it has their catalog
   // What to send to silent nodes and routers.
   LeaderNotice NoticeFrom(const std::string& address) const;
 

@@ -61,7 +61,7 @@ void Leadership::SetStanding(const Status& standing) {
 void Leadership::Run() {
   NameThread("election");
   while (true) {
-    const Time began = Now();
+    const Time began = LeaseNow();
     Result<CatalogStore> store = CatalogStore::Stand(kv_, cluster_name_);
     if (store.ok()) renewed_until_ = confirmed_until_ = began + kLeaderLease;
     store.ok() ? Lead(*store) : SetStanding(store.status());
@@ -102,16 +102,16 @@ bool Leadership::AwaitNextRound(const std::stop_token& stop) {
 
 void Leadership::Renew(const std::stop_token& stop, const CatalogStore& store) {
   NameThread("lease");
-  Time renewed = Now();
+  Time renewed = LeaseNow();
   while (AwaitNextRound(stop)) {
-    const Time sent = Now();
+    const Time sent = LeaseNow();
     const Status status = store.Renew();
     if (status.ok()) {
       // Otherwise a replaced leader of etcd may have answered, and a later read would not show that.
       if (sent < confirmed_until_.load()) renewed_until_ = sent + kLeaderLease;
-      renewed = Now();
+      renewed = LeaseNow();
     } else if (!stop.stop_requested() &&
-               (status.code() == Code::kNotLeader || Now() - renewed > kLeaderLease)) {
+               (status.code() == Code::kNotLeader || LeaseNow() - renewed > kLeaderLease)) {
       SetStanding(status);
     }
   }
@@ -122,12 +122,12 @@ void Leadership::Renew(const std::stop_token& stop, const CatalogStore& store) {
 void Leadership::Confirm(const std::stop_token& stop, const CatalogStore& store) {
   NameThread("etcd-quorum");
   do {
-    const Time sent = Now();
+    const Time sent = LeaseNow();
     const Status status = store.Confirm();
     if (status.ok()) {
       confirmed_until_ = sent + kLeaderLease;
     } else if (!stop.stop_requested() && (status.code() == Code::kNotLeader ||
-                                          Now() > confirmed_until_.load() + kDeposedLeaderLingers)) {
+                                          LeaseNow() > confirmed_until_.load() + kDeposedLeaderLingers)) {
       return SetStanding(status);
     }
   } while (AwaitNextRound(stop));

@@ -10,6 +10,7 @@
 #include <string>
 #include <thread>
 
+#include "base/lease_clock.h"
 #include "control/catalog_store.h"
 
 namespace sheaf {
@@ -38,7 +39,7 @@ class Leadership {
   // Why the last campaign failed; ok while leading. kConflict means that another controller leads.
   Status standing() const;
   // The lease in etcd does not end before this.
-  Time lease_end() const { return std::min<Time>(renewed_until_, confirmed_until_); }
+  Time lease_end() const { return std::min<Time>(renewed_until_, confirmed_until_) - TimeSuspended(); }
 
  private:
   void Run();
@@ -54,7 +55,7 @@ class Leadership {
   const std::string controller_;
   const std::string cluster_name_;
   const Events events_;
-  std::atomic<Time> renewed_until_{};
+  std::atomic<Time> renewed_until_{};          // both are by LeaseNow()
   std::atomic<Time> confirmed_until_{};        // by a quorum of etcd
   std::atomic<int64_t> catalog_revision_ = 0;  // the store's
 

@@ -1,5 +1,6 @@
 // What a leader asks of routers and nodes before a command returns.
 #include "control/test_cluster.h"
+#include "model/caller_messages.h"
 #include "model/version_news.h"
 
 namespace sheaf {
@@ -45,6 +46,66 @@ TEST_F(LeaseTermsTest, ARouterThatWasNotAwaitedIsAskedForWhatHasReturnedUnderAny
   Run(1s);
   EXPECT_EQ(Terms().version, 2U);
   EXPECT_FALSE(Beat("unlisted"));
+}
+
+TEST_F(LeaseTermsTest, ALeaderThatHasLostMostWitnessesVouchesForNoNode) {
+  ASSERT_TRUE(nodes["s0r0"].last_reply.vouches);
+  nodes["s0r1"].running = nodes["s0r2"].running = false;
+  Run(5s);
+  EXPECT_FALSE(nodes["s0r0"].last_reply.vouches);
+}
+
+TEST_F(LeaseTermsTest, APublishOutwaitsALeaderThatTheWitnessesHaveOnlyJustLeft) {
+  router_version.reset();
+  for (auto& [name, node] : nodes) node.running = false;
+  Elect();
+  Run(1min);
+  for (const char* name : {"s0r0", "s0r1"}) {
+    nodes[name].running = true;
+    nodes[name].waiting = false;
+  }
+  const Time turned = now;
+  Run(1s);
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  EXPECT_GT(now - turned, kHeartbeatHold + kNodeLease);
+}
+
+TEST_F(LeaseTermsTest, ACommitThatIsWaitingIsNotConfirmedOnceProofIsLost) {
+  router_version.reset();
+  for (const char* name : {"spare0", "spare1"}) AddNode(name);
+  Run(20s);
+  ASSERT_EQ(Saved().witnesses.size(), 5U);
+  const DraftRef draft = *Write(Replace("two"));
+  const std::array cut_off = {"s0r2", "spare0", "spare1"};
+  for (const char* name : cut_off) nodes[name].is_in_grace = true;
+  ASSERT_EQ(Call<DraftStatus>(kCommitDraft, CommitDraft{draft, false})->phase, DraftPhase::kWarming);
+  for (const char* name : cut_off) nodes[name].running = false;
+  leader().Handle(kGetStatus, Encode(Empty()), now, [](const Result<Bytes>&) {});  // It ends their holds.
+  std::optional<Result<Bytes>> reply;
+  leader().Handle(kCommitDraft, Encode(CommitDraft{draft}), now,
+                  [&](Result<Bytes> answer) { reply = std::move(answer); });
+  Step();
+  now += kNodeLease;  // The leader stalls.
+  RunUntil([&] { return reply.has_value(); });
+  EXPECT_TRUE(!reply->ok() || Decode<DraftStatus>(**reply)->phase != DraftPhase::kPublished);
+}
+
+TEST_F(LeaseTermsTest, ANodeIsNotForgottenWhileItHasALease) {
+  AddNode("spare");
+  Run(10s);
+  nodes["spare"].running = false;
+  const Time cut = now;
+  RunUntil([&] { return CallOnce(kChangeNode, ChangeNode{"spare", NodeAction::kForget}).ok(); });
+  EXPECT_GT(now - cut, kNodeLease);
+}
+
+TEST_F(LeaseTermsTest, ALimitIsConfirmedOnlyOnceMostWitnessesHaveStoredIt) {
+  LimitCaller limit{"ranker", 0};
+  limit.ticket.attempt = {1, 1};
+  nodes["s0r1"].stores_catalog = nodes["s0r2"].stores_catalog = false;
+  EXPECT_EQ(CallOnce(kLimitCaller, limit).status().code(), Code::kUnavailable);
+  nodes["s0r1"].stores_catalog = true;
+  EXPECT_TRUE(CallOnce(kLimitCaller, limit).ok());
 }
 
 TEST_F(LeaseTermsTest, AnAnswerSaysHowLongTheHeartbeatWasHeld) {

@@ -272,6 +272,10 @@ Status Forget(Term& term, const std::string& name) {
   if (NodesWithDuties(term.catalog).contains(name)) {
     return Error(Code::kConflict, name, " still holds a shard: drain it, and wait for its copies to move");
   }
+  // Nothing waits for a node once it is forgotten.
+  if (term.fleet.MayHaveLease(name) ||
+      term.fleet.FindLessees([](const std::string&, uint64_t) { return true; }).Has(name))
+    return Error(Code::kNotLeader, name, " may still be running on its lease");
   term.catalog.members.erase(name);
   term.fleet.Forget(name);
   RecordEvent(term, term.catalog, {.action = "forget", .detail = name});
@@ -280,6 +284,8 @@ Status Forget(Term& term, const std::string& name) {
 
 Status ForgetRouter(Term& term, const std::string& name) {
   if (term.fleet.IsRouterUp(name)) return Error(Code::kConflict, name, " is running: stop it first");
+  if (term.fleet.RouterLags(name, /*version=*/UINT64_MAX))
+    return Error(Code::kNotLeader, name, " may still be running on its lease");
   std::erase_if(term.catalog.routers, [&](const NodeInfo& router) { return router.name == name; });
   term.fleet.ForgetRouter(name);
   RecordEvent(term, term.catalog, {.action = "forget", .detail = name});

@@ -85,13 +85,25 @@ void Proof::ReachLeastEpoch() {
   if (term_.saved && term_.ballot.epoch < term_.saved->least_epoch) StartOver(term_.saved->least_epoch);
 }
 
+bool Proof::Descends(const Uid& heir, const Uid& ancestor) const {
+  const auto found = foundings_.find(heir);
+  return found != foundings_.end() && found->second.DescendsFrom(ancestor);
+}
+
+// Whether neither etcd nor an administrator has named the cluster of the newest catalog.
+bool Proof::IsOnlyTried() const {
+  return newest_ && newest_->stamp.cluster != own_cluster_ && AwaitedFounding().empty();
+}
+
 // With etcd lost, the nodes' disks may be of several clusters. Until one is proven, the leader tries the one
-// that most nodes have.
+// that was restored from the other, or else the one that most nodes have.
 bool Proof::Outranks(const CatalogStamp& other) const {
   if (other.cluster.empty()) return false;
   if (!AwaitedFounding().empty()) return other.cluster == AwaitedFounding();
   if (!newest_ || newest_->stamp.cluster.empty()) return true;
   if (!SettledFounding().empty()) return false;
+  if (Descends(other.cluster, newest_->stamp.cluster)) return true;
+  if (Descends(newest_->stamp.cluster, other.cluster)) return false;
   const auto count_nodes = [&](const Uid& cluster) {
     const auto is_member = [&](const auto& node) {
       return term_.fleet.IsUp(node.first) && Allegiance(*node.second.report).cluster == cluster;
@@ -134,8 +146,9 @@ bool Proof::IsRival(const Catalog& offered) const {
          (!IsAhead(offered.stamp) && newest_->lineage.HasBranchBeyond(offered.lineage));
 }
 
-// Most of the disks that are said to have witnessed its restore report from other addresses, and know nothing
-// of it. So those were copies. held() cannot tell, since the offer's ballot has made the leader start over.
+// Disks that are said to have witnessed it report from other addresses, and know nothing of it. So those were
+// copies. One disk shows that if it cannot have forgotten, and otherwise it takes most of a restore's. held()
+// cannot tell, since the offer's ballot has made the leader start over.
 bool Proof::IsOfCopy(const Catalog& offered) const {
   const auto is_original = [&](const WitnessId& witness) {
     const auto member = offered.members.find(witness.name);
@@ -144,8 +157,16 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
     return !IsAhead(report.witness.synced.stored) &&
            report.node.info.address != member->second.node.info.address;
   };
-  return in_etcd_ && offered.stamp.cluster == newest_->stamp.cluster &&
-         offered.lineage.HasBranchBeyond(newest_->lineage) && HasMajority(offered, is_original);
+  const auto has_stayed = [&](const WitnessId& witness) {
+    if (!is_original(witness)) return false;
+    const Heartbeat& report = *term_.fleet.LiveReport(witness.name);
+    const auto listed = in_etcd_->members.find(witness.name);
+    return !report.catching_up && listed != in_etcd_->members.end() &&
+           listed->second.node.info.address == report.node.info.address;
+  };
+  if (!in_etcd_ || offered.stamp.cluster != newest_->stamp.cluster) return false;
+  return offered.lineage.HasBranchBeyond(newest_->lineage) &&
+         (HasMajority(offered, is_original) || std::ranges::any_of(offered.witnesses, has_stayed));
 }
 
 bool Proof::IsEtcdBehind() const {
@@ -226,6 +247,8 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   const bool may_be_right = !theirs.Contradicts(configured);
   Status refusal;
   if (may_be_right) {
+    if (!heartbeat.ancestors.empty())
+      foundings_.try_emplace(heartbeat.known.cluster, ClusterId{.ancestors = heartbeat.ancestors});
     for (const auto& [catalog, in_force] :
          {std::pair(&heartbeat.witnessed, false), std::pair(&heartbeat.catalog, true)}) {
       if (!catalog->has_value()) continue;
@@ -262,7 +285,7 @@ bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   reply.send_catalog = IsAheadInForce(report.known) || HasNews(report.known);
   reply.send_witnessed = IsAhead(witness.synced.stored);
   // etcd's word is not enough, since it may have been restored.
-  reply.vouches = term_.saved && !IsAhead(report.known);
+  reply.vouches = SpeaksForWitnesses() && !IsAhead(report.known);
   if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot)
     reply.promise = term_.ballot;
   if (pending_ && witness.taken.stored != pending_->stamp &&
@@ -275,6 +298,7 @@ bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
 bool Proof::HasPromised(const WitnessId& witness) const {
   if (!IsLiveWitness(term_, *newest_, witness)) return false;
   const Heartbeat& report = *term_.fleet.LiveReport(witness.name);
+  if (report.has_met_heir && IsOnlyTried()) return false;
   return report.witness.synced.promised == term_.ballot && Judge(report).ok();
 }
 
@@ -352,10 +376,14 @@ void Proof::UpdateHeld() {
                         !HasMajority(*pending_, std::bind_front(&Proof::HasStored, this));
   const bool held = term_.saved && !is_stuck && HasMajority(*term_.saved, is_live);
   if (std::exchange(held_, held) && !held) lacked_since_ = term_.now();
+  if (held) witnesses_heard_at_ = WhenMostReported(term_, *term_.saved);
 }
 
 void Proof::SeekProof() {
   if (epoch_in_etcd_ != term_.ballot.epoch || AwaitsCatalog()) return;
+  // The choice of a cluster is final, so the nodes of any other get time to speak. Witnesses that have
+  // caught up know whether theirs has an heir.
+  if (IsOnlyTried() && IsColdStart() && term_.fleet.InElectionGrace()) return;
   // Or a later snapshot, whose node has yet to start, would outrank the restored cluster once etcd is lost.
   if (newest_ && newest_->just_restored && !std::exchange(has_restored_epoch_, true))
     return StartOver(DrawRestoredEpoch(term_));
@@ -492,7 +520,10 @@ void Proof::OnWritten() {
   const EtcdRecord written = *std::exchange(writing_, std::nullopt);
   epoch_in_etcd_ = written.epoch;
   if (written.catalog == nullptr || written.catalog != pending_) return;
-  if (!term_.saved) term_.catalog = *pending_;
+  if (!term_.saved) {
+    term_.catalog = *pending_;
+    if (!pending_->witnesses.empty()) term_.fleet.OnProven();
+  }
   term_.saved = std::exchange(pending_, nullptr);
   saved_bytes_ = pending_bytes_;
   own_cluster_ = term_.saved->stamp.cluster;

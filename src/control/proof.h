@@ -51,6 +51,9 @@ class Proof {
   bool held() const { return held_; }
   // How long it has not been.
   Duration LackedFor() const { return held_ ? Duration() : term_.now() - lacked_since_; }
+  // Whether it may give leases: it is held, by reports so recent that no other leader can have outwaited
+  // them.
+  bool SpeaksForWitnesses() const { return held_ && term_.now() < witnesses_heard_at_ + kProofLasts; }
   // Whether a node is about to send a catalog that is newer than the leader's.
   bool AwaitsCatalog() const;
   // Whether etcd or the witnesses stand behind term.in_force, which otherwise has only some node's word.
@@ -100,6 +103,8 @@ class Proof {
   bool IsEtcdBehind() const;
   bool HasNews(const CatalogStamp& known) const;
   Uid AwaitedFounding() const { return in_etcd_ ? in_etcd_->awaited_founding : Uid(); }
+  bool Descends(const Uid& heir, const Uid& ancestor) const;
+  bool IsOnlyTried() const;
   bool Outranks(const CatalogStamp& other) const;
   Status Judge(const Heartbeat& heartbeat) const;
 
@@ -127,9 +132,10 @@ class Proof {
 
   // The newest catalog found or made, in force or not. Null if there is none.
   CatalogHandle newest_;
-  Uid own_cluster_;          // the one that etcd names, or that has been proven
-  CatalogHandle in_etcd_;    // null if it has none
-  std::set<Ballot> rivals_;  // of catalogs that are newer by their stamps, but of another history
+  Uid own_cluster_;                     // the one that etcd names, or that has been proven
+  CatalogHandle in_etcd_;               // null if it has none
+  std::map<Uid, ClusterId> foundings_;  // of the restored clusters that nodes have reported
+  std::set<Ballot> rivals_;             // of catalogs that are newer by their stamps, but of another history
 
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;
@@ -148,6 +154,7 @@ class Proof {
 
   bool held_ = false;
   Time lacked_since_;
+  Time witnesses_heard_at_;  // most of them
   Time next_note_at_;
   uint64_t noted_sequence_ = 0;  // of the last repair note
 };

@@ -10,7 +10,6 @@
 #include "control/retry_keys.h"
 #include "control/witnesses.h"
 #include "model/version_news.h"
-#include "net/pause_watch.h"
 
 namespace sheaf {
 namespace {
@@ -22,8 +21,6 @@ constexpr Duration kNodeNewsLimit = 3s;
 constexpr Duration kRouterWarmLimit = 15s;
 // A leader that is paused or has no proof does not see what holds readers back.
 constexpr Duration kLongestNoteGap = 2s;
-// A node that was paused for less wakes with no doubt of its version.
-static_assert(PauseWatch::kShortestPause + PauseWatch::kBeatInterval <= kNodeLease);
 
 bool Names(const DraftRef& ref, const Uid& id, const std::string& key, const std::string& model) {
   return ref.id.empty() ? key == ref.key && model == ref.model : id == ref.id;
@@ -175,7 +172,7 @@ std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const 
   const Lessees leased =
       term_.fleet.FindLessees([&](const std::string&, uint64_t version) { return version < number; });
   for (const auto& [name, member] : term_.saved->members) {
-    if (term_.fleet.SilentFor(name) > term_.fleet.LeaseOf(name) && !leased.Has(name)) continue;
+    if (!term_.fleet.MayHaveLease(name) && !leased.Has(name)) continue;
     const Heartbeat* report = term_.fleet.LiveReport(name);
     if (report == nullptr || report->required < number)
       return Cat("node ", name, " is moving its clients over");

@@ -172,6 +172,32 @@ TEST_F(Recovery, ASpareThatHasTheCatalogOfARestoredCopyDisplacesNoProvenLeader) 
               ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
 }
 
+TEST_F(Recovery, NorDoesOneWithTheCatalogOfACopyOfASingleDisk) {
+  AddNode("spare");
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(1s);
+  const std::map<std::string, FakeNode> original = nodes;
+  const KvRange own_etcd = etcd.Backup();
+
+  LeaveOnly("s0r0");
+  nodes["s0r0"].description.info.address = "elsewhere:2";
+  Restart("s0r0");
+  EraseEtcd();
+  ASSERT_TRUE(Decide({.accept_loss = {"s0r1", "s0r2"}}).ok());
+  const Catalog rehearsed = Saved();
+
+  nodes = original;
+  for (const auto& [name, node] : original) Restart(name);
+  etcd.Restore(own_etcd);
+  Elect();
+  Run(5s);
+  nodes["spare"].stored = rehearsed;
+  Restart("spare");
+  Run(5s);
+  EXPECT_THAT(GetStatus().recovery.other_histories,
+              ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
+}
+
 TEST_F(Recovery, AnAdministratorsNextVersionStandsInForAWitnessThatWasNotRestored) {
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   Run(1s);

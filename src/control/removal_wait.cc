@@ -35,11 +35,14 @@ std::optional<std::string> RemovalWait::AwaitedNode(const Term& term, bool has_p
     const auto known = known_since_.find(peer);
     return is_patient && (known == known_since_.end() || term.now() - known->second < kPeerLease);
   });
-  const Duration waited = term.now() - began_;
+  // Each lease that the leader gives now comes with the news too.
+  const bool has_outwaited_leaders = term.now() - began_ > kNodeLease + kDeposedLeaderLingers;
   for (const auto& [name, member] : term.saved->members) {
     if (fleet.IsUp(name) && known_since_.contains(name)) continue;
     // Without proof, most witnesses may be giving leases that the leader does not hear of.
-    if (!has_proof || leased.Has(name) || std::max(fleet.SilentFor(name), waited) <= fleet.LeaseOf(name))
+    if (!has_proof || leased.Has(name) ||
+        (fleet.IsUp(name) ? term.now() - began_ <= kNodeLease
+                          : !has_outwaited_leaders && fleet.MayHaveLease(name)))
       return name;
   }
   return std::nullopt;

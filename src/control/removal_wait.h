@@ -18,6 +18,7 @@ class RemovalWait {
   // A member that may still vouch for what was removed. Call it often: it notes when each node has heard.
   std::optional<std::string> AwaitedNode(const Term& term, bool has_proof);
 
+  const CatalogStamp& stamp() const { return stamp_; }
   Time began() const { return began_; }
 
  private:

@@ -198,6 +198,29 @@ TEST_F(Restore, NodesThatHaveTakenEverySeatSinceDoNotUndoIt) {
   ExpectRestored();
 }
 
+TEST_F(Restore, NorDoTheyIfEtcdIsLostLater) {
+  const Disks disks = Snapshot();
+  ReplaceNodes(3);
+  const Uid child = RestoreFrom(disks);
+  for (const bool has_met_heir : {false, true}) {
+    StopAllAndEraseEtcd();
+    for (const char* name : {"new0", "new1", "new2"}) {
+      Restart(name);
+      nodes[name].has_met_heir = has_met_heir;
+    }
+    Run(has_met_heir ? 1min : 2s);
+    StartInTurn({"s0r0", "s0r1", "s0r2"});
+    EXPECT_EQ(Saved().stamp.cluster, child);
+    EXPECT_TRUE(IsRefused("new0"));
+  }
+}
+
+TEST_F(Restore, ItsLeaderNamesItsAncestors) {
+  const Uid parent = Saved().stamp.cluster;
+  RestoreFrom(Snapshot());
+  EXPECT_THAT(leader().ancestors(), ElementsAre(parent));
+}
+
 TEST_F(Restore, ItHearsRestoredNodesHoweverManySeatsHaveChangedHands) {
   ReplaceNodes(3);
   ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
@@ -389,6 +412,20 @@ TEST_P(LeftOutSpare, DoesNotOutrankAVersionThatWasConfirmedSince) {
   const uint64_t confirmed = *Publish(Replace("confirmed"));
   ExpectRefusedWithEtcdLost();
   ExpectRestored({1, confirmed});
+}
+
+TEST_P(LeftOutSpare, StaysAnotherHistoryHoweverManyElectionsFollow) {
+  ASSERT_THAT(Publish(Replace("forfeited")), IsVersion(2));
+  Run(2s);
+  RestoreTheOthers();
+  const CatalogStamp ancestor = Saved().stamp;
+  for (size_t election = 0; election < 2 * Lineage::kMostLeaders; ++election) {
+    Elect();
+    Run(1s);
+  }
+  StartInTurn({"spare"});
+  EXPECT_EQ(nodes["spare"].last_reply.refusal.code(), kOtherHistory);
+  EXPECT_TRUE(Saved().Follows(ancestor));
 }
 
 TEST_P(LeftOutSpare, DoesNotHoldUpAClusterThatHasPublishedAsMuch) {

@@ -146,6 +146,12 @@ bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& wi
   return record != nullptr && record->disk == witness.disk;
 }
 
+Time WhenMostReported(const Term& term, const Catalog& catalog) {
+  return WhenMostWitnesses(catalog, term.now(), [&](const WitnessId& witness) {
+    return IsLiveWitness(term, catalog, witness) ? term.fleet.nodes().at(witness.name).reported : Time::min();
+  });
+}
+
 std::vector<WitnessId> ChooseWitnesses(const Term& term, const Catalog& catalog) {
   std::vector<WitnessId> chosen = PickBest(catalog, ListCandidates(term, catalog));
   std::ranges::sort(chosen);

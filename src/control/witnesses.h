@@ -23,6 +23,9 @@ const WitnessState* LiveWitness(const Term& term, const Catalog& catalog, const 
 // Whether that is so, and of this very disk.
 bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& witness);
 
+// The latest moment since which a majority of live witnesses have all reported.
+Time WhenMostReported(const Term& term, const Catalog& catalog);
+
 // The witnesses that the catalog should have, sorted: the largest odd number up to nine that leaves spares,
 // and each of three or more zones, or else machines, a minority; or both of two nodes. Whole shards come
 // first, so that losing one replica of every shard leaves a majority. A silent replica is replaced if it can

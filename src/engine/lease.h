@@ -18,9 +18,12 @@ class Lease {
   // Enough to fetch a view from nodes that have it.
   static constexpr Duration kFetchGrace = 500ms;
 
+  // `suspended` is as TimeSuspended(), which the lease counts too.
+  explicit Lease(Duration (*suspended)() = [] { return Duration(); }) : suspended_(suspended) {}
+
   // For one thread, which calls Update after OnTerms, and often.
   //
-  // A leader has answered the heartbeat that left at `sent`.
+  // A leader has answered the heartbeat that left at `sent`, by LeaseNow().
   void OnTerms(Time sent, const LeaseTerms& terms) {
     if (sent < sent_ || (sent == sent_ && terms.revision < terms_.revision)) return;
     sent_ = sent;
@@ -42,7 +45,7 @@ class Lease {
   }
 
   // For any thread.
-  bool Holds(Time now) const { return now < until_.load(); }
+  bool Holds(Time now) const { return now + suspended_() < until_.load(); }
   bool is_stale() const { return is_stale_.load(); }
 
  private:
@@ -51,6 +54,7 @@ class Lease {
     Time since;
   };
 
+  Duration (*const suspended_)();
   Time sent_ = Time::min();
   LeaseTerms terms_;
   std::optional<Lacked> lacked_;

@@ -1,5 +1,7 @@
 #include "net/local_identity.h"
 
+#include "base/lease_clock.h"
+
 namespace sheaf {
 namespace {
 
@@ -57,7 +59,7 @@ void LocalIdentity::NoteOverload() {
 
 Health LocalIdentity::health(Time now) const {
   constexpr Duration kDoubtLasts = 1s;
-  if (pauses_.IsInDoubt(now)) return Health::kCutOff;
+  if (const Time end = lease_end_; end != kNever && LeaseNow() >= end) return Health::kCutOff;
   const Health health = health_.load(std::memory_order_acquire);
   const bool is_believed = health == Health::kServing || health == Health::kOverloaded;
   return is_believed && now < doubted_at_.load() + kDoubtLasts ? Health::kInDoubt : health;

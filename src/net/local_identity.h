@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "base/number_set.h"
 #include "net/hello.h"
-#include "net/pause_watch.h"
 
 namespace sheaf {
 
@@ -52,8 +52,9 @@ class LocalIdentity {
   // When a router last had only the word of nodes that are cut off. Its replies say so for a while after.
   std::atomic<Time>& doubted_at() { return doubted_at_; }
   Health health(Time now = Now()) const;
-  // A server that beats it says that it is cut off just after a pause.
-  PauseWatch& pauses() { return pauses_; }
+  // A shard node's, by LeaseNow(). From then on it says that it is cut off, whichever of its threads have
+  // run.
+  void SetLeaseEnd(Time end) { lease_end_ = end; }
 
   // A caller has had a view with this founding and version. Only those with this side's present founding
   // count as seen. With an empty founding, it was only named.
@@ -97,7 +98,7 @@ class LocalIdentity {
   std::atomic<bool> founded_;
   std::atomic<Health> health_ = Health::kServing;
   std::atomic<Time> doubted_at_ = Time::min();
-  PauseWatch pauses_;
+  std::atomic<Time> lease_end_ = kNever;
 };
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/lease_clock.h"
 #include "net/security.h"
 
 namespace sheaf {
@@ -20,6 +21,13 @@ TEST_F(HealthTest, OverloadHidesNoWorseWord) {
     router_.NoteOverload();
     EXPECT_EQ(router_.health(now_), health == Health::kServing ? Health::kOverloaded : health);
   }
+}
+
+TEST_F(HealthTest, ALeaseEndsThoughNobodySaysSo) {
+  router_.SetLeaseEnd(LeaseNow() + 24h);
+  EXPECT_EQ(router_.health(), Health::kServing);
+  router_.SetLeaseEnd(LeaseNow());
+  EXPECT_EQ(router_.health(), Health::kCutOff);
 }
 
 TEST_F(HealthTest, ADoubtOutlastsWhatOtherThreadsSay) {

@@ -108,6 +108,14 @@ void Catalog::SkipTo(uint64_t number) {
   skipped_to = next_number = number;
 }
 
+// The lineage forgets old leaders, but whoever published a number that this history skipped is no ancestor.
+// The last of a run says nothing, since a branch counts it as published.
+bool Catalog::Follows(const CatalogStamp& earlier) const {
+  if (!lineage.Includes(stamp, earlier)) return false;
+  if (earlier.ballot() == stamp.ballot() || !lineage.HasForgotten(earlier)) return true;
+  return Skipped().EndOfRun(earlier.published).value_or(earlier.published) == earlier.published;
+}
+
 bool Catalog::HasWitness(const WitnessId& witness) const {
   return std::ranges::count(witnesses, witness) + std::ranges::count(incoming, witness) > 0;
 }

@@ -426,7 +426,7 @@ struct Catalog {
   bool IsUpgraded() const { return level >= kHighestLevel; }
   ClusterId cluster() const { return {cluster_name, stamp.cluster, ancestors}; }
   // Whether it is, or descends from, the catalog with that stamp.
-  bool Follows(const CatalogStamp& earlier) const { return lineage.Includes(stamp, earlier); }
+  bool Follows(const CatalogStamp& earlier) const;
   bool HasWitness(const WitnessId& witness) const;
 
   // Each gives null if there is none.

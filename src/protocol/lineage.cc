@@ -56,7 +56,7 @@ bool Lineage::Includes(const CatalogStamp& own, const CatalogStamp& earlier) con
   }
   const auto leader = std::ranges::find(leaders, earlier.ballot(), &CatalogStamp::ballot);
   if (leader != leaders.end()) return !IsNewer(earlier, *leader);
-  return leaders.empty() || IsNewer(leaders.front(), earlier);
+  return HasForgotten(earlier);
 }
 
 bool Lineage::HasBranchBeyond(const Lineage& other) const {

@@ -73,6 +73,9 @@ struct Lineage {
   // Whether `earlier` is `own`, the stamp of this lineage's catalog, or led to it. What is older than every
   // remembered leader is taken to have.
   bool Includes(const CatalogStamp& own, const CatalogStamp& earlier) const;
+  bool HasForgotten(const CatalogStamp& earlier) const {
+    return leaders.empty() || IsNewer(leaders.front(), earlier);
+  }
 
   // Whether an administrator chose to go on from here, after this and `other` had parted.
   bool HasBranchBeyond(const Lineage& other) const;

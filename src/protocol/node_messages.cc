@@ -19,6 +19,16 @@ bool WitnessState::Store(const Catalog& catalog, const std::string& node, const 
   return true;
 }
 
+Time WhenMostWitnesses(const Catalog& catalog, Time now, const std::function<Time(const WitnessId&)>& when) {
+  for (const auto* group : {&catalog.witnesses, &catalog.incoming}) {
+    std::vector<Time> times(group->size());
+    std::ranges::transform(*group, times.begin(), when);
+    std::ranges::sort(times, std::greater());
+    if (!times.empty()) now = std::min(now, times[times.size() / 2]);
+  }
+  return now;
+}
+
 bool IsDiskFailure(const Status& status) {
   return status.code() == Code::kIoError || status.reason() == Reason::kDiskFull;
 }

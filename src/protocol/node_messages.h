@@ -9,6 +9,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -27,6 +28,8 @@ inline constexpr Duration kHeartbeatTimeout = 2s;
 // This long after a leader's last answer, a node that most witnesses do not answer either says that it is cut
 // off. Until then, publishes wait for it.
 inline constexpr Duration kNodeLease = kHeartbeatTimeout + 1250ms;
+// How long the node itself relies on an answer. The rest is for the journey, and for clocks' rates.
+inline constexpr Duration kAnswerLasts = kNodeLease - 250ms;
 // How long a node waits for a peer's answer in gossip, and so how long after giving it the peer must reckon
 // that the node relies on it.
 inline constexpr Duration kCompareTimeout = 1s;
@@ -39,6 +42,10 @@ inline constexpr Duration kMoveReachesReaders = 4s;
 using LeasedVersions = std::map<std::string, uint64_t>;
 // Stands for those that a witness may have answered before it restarted.
 inline constexpr const char* kAnyNode = "";
+
+// The latest moment, up to `now`, that `when` reaches for most of the witnesses, and most of any incoming
+// ones.
+Time WhenMostWitnesses(const Catalog& catalog, Time now, const std::function<Time(const WitnessId&)>& when);
 
 // Whether the disk is full or failing.
 bool IsDiskFailure(const Status& status);
@@ -167,10 +174,13 @@ struct Heartbeat {
   bool storing_seat = false;  // as HasUnstoredSeat says
   // This process has yet to take a proven leader's catalog, so its disk may have gone back in time.
   bool catching_up = false;
+  std::vector<Uid> ancestors;  // in the known catalog
+  // A cluster that was restored from its own has answered in place of its controllers or a seed.
+  bool has_met_heir = false;
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, unused_flag, failed_sends, unused_list, process,
-               ruled_out, leased, misses_are_faults, storing_seat, catching_up)
+               ruled_out, leased, misses_are_faults, storing_seat, catching_up, ancestors, has_met_heir)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.
@@ -194,7 +204,7 @@ struct HeartbeatReply {
   Bytes to_witness;               // an encoded Catalog for the witness record; it is not in force
   bool send_witnessed = false;
 
-  bool vouches = false;  // the witnesses have proved the leader's catalog
+  bool vouches = false;  // the witnesses have proved the leader's catalog, and still answer it
   Status refusal;        // kOtherCluster or kOtherHistory
   // A version that is safely recorded and should be required by now, even by a node that cannot store it.
   uint64_t overdue = 0;

@@ -29,6 +29,17 @@ TEST_F(LeaseTest, ItEndsBeforeTheLeaderStopsWaitingForTheRouter) {
   EXPECT_FALSE(lease_.Holds(Time() + kRouterLease));
 }
 
+TEST(Lease, ItEndsWhileItsMachineIsSuspended) {
+  static Duration suspended;
+  suspended = 1h;
+  Lease lease([] { return suspended; });
+  lease.OnTerms(Time() + suspended, {1, {1, 1}});
+  lease.Update({.version = 1, .revision = {1, 1}}, 1, Time());
+  EXPECT_TRUE(lease.Holds(Time()));
+  suspended += kRouterLease;
+  EXPECT_FALSE(lease.Holds(Time()));
+}
+
 TEST_F(LeaseTest, ItNeedsTheLeadersVersionAndAViewOfItsEpoch) {
   lease_.OnTerms(now_, {5, {2, 7}});
   lease_.OnTerms(now_, {4, {1, 9}});

@@ -391,12 +391,13 @@ void Router::Beat() {
   heartbeat.vitals = TakeVitals(security_);
   const Payload payload = Encode(heartbeat);
   const Time sent = Now();
+  const Time leased_from = LeaseNow();
   if (beats_without_lease_ > 0) controllers_ = security_.resolver()->FindServers(configured_controllers_);
   beats_without_lease_ = std::min(beats_without_lease_ + 1, kBeatsToLoseLeader);
   for (const std::string& controller :
        WithoutRepeats(WithoutRepeats(controllers_, named_controllers_), noticed_leader_)) {
     rpc_.Call(controller, kRouterHeartbeat, payload, kHeartbeatInterval,
-              [this, sent](const Result<Bytes>& bytes) {
+              [this, sent, leased_from](const Result<Bytes>& bytes) {
                 const Result<RouterHeartbeatReply> reply =
                     bytes.ok() ? Decode<RouterHeartbeatReply>(*bytes) : bytes.status();
                 if (!reply.ok()) return;
@@ -407,7 +408,7 @@ void Router::Beat() {
                 led_at_ = sent;
                 if (const std::optional<Duration> age = reply->youngest_peer) peer_started_at_ = sent - *age;
                 missed_ = 0;
-                lease_.OnTerms(sent, *reply->lease);
+                lease_.OnTerms(leased_from, *reply->lease);
                 UpdateLease();
                 // The one node that it polls may be behind too.
                 if (!lease_.Holds(sent))

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/lease_clock.h"
 #include "engine/lease.h"
 #include "net/server.h"
 #include "protocol/reachability.h"
@@ -81,7 +82,7 @@ class Router {
   void Beat();
 
   RouterMetrics metrics_;
-  Lease lease_;
+  Lease lease_{TimeSuspended};
   std::atomic<Time> led_at_ = kNever;  // when it last had a leader, or began to look for one
   std::atomic<uint64_t> missed_ = 0;   // a version that it has awaited in vain since
   std::mutex unknown_mutex_;

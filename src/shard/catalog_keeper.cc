@@ -241,6 +241,8 @@ bool CatalogKeeper::IsAwaited() const {
   const CatalogStamp& stored = stored_->stamp;
   return known.cluster != stored.cluster || known.revision.epoch != stored.revision.epoch ||
          known.noted != stored.noted || known.published != stored.published ||
+         known_->command_count != stored_->command_count || known_->removals != stored_->removals ||
+         known_->witnesses != stored_->witnesses || known_->incoming != stored_->incoming ||
          (known.published > 0 && known_->replicas != stored_->replicas);
 }
 

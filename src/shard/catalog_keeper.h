@@ -21,7 +21,7 @@
 namespace sheaf {
 
 // Only catalogs that are in force come here, and each must follow the last. A catalog that a commit or a
-// drain may be waiting for is written at once, and any other after a while, so that a publish costs few
+// command may be waiting for is written at once, and any other after a while, so that a publish costs few
 // syncs.
 class CatalogKeeper {
  public:

@@ -8,8 +8,7 @@ namespace {
 constexpr Duration kLateAfter = kHeartbeatHold + 250ms;
 // An answer that travels for longer than this is as much older when it arrives.
 constexpr Duration kJourneyAllowed = 150ms;
-// A node declares its health twice a second.
-static_assert(kJourneyAllowed + ControllerLink::kContactTimeout + 500ms < kNodeLease);
+static_assert(kJourneyAllowed + kAnswerLasts < kNodeLease);
 constexpr Duration kPauseBetweenControllers = 10ms;
 constexpr Duration kPauseBetweenRounds = 300ms;
 // Keeps a leader that answers at once, with nothing that this node can use, from causing a busy loop.
@@ -49,19 +48,21 @@ ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Wi
 void ControllerLink::Start() { Send(); }
 
 bool ControllerLink::in_contact() const {
-  return heard_at_ && context_.host.Now() - *heard_at_ < kContactTimeout;
+  return heard_at_ && context_.host.LeaseNow() - *heard_at_ < kContactTimeout;
 }
 
 bool ControllerLink::vouched() const {
-  return vouched_at_ && context_.host.Now() - *vouched_at_ < kContactTimeout;
+  return vouched_at_ && context_.host.LeaseNow() - *vouched_at_ < kContactTimeout;
 }
 
 bool ControllerLink::is_late() const {
-  return !vouched_at_ || context_.host.Now() - *vouched_at_ > kLateAfter;
+  return !leased_at_ || context_.host.LeaseNow() - *leased_at_ > kLateAfter;
 }
 
-void ControllerLink::OnOtherCluster(const std::string& address, const std::string& why) {
-  if (Lists(configured_, address)) SetRefusal({kOtherCluster, why});
+void ControllerLink::OnOtherCluster(const std::string& address, bool is_heir, const std::string& why) {
+  if (!Lists(configured_, address)) return;
+  SetRefusal({kOtherCluster, why});
+  refused_by_heir_ |= is_heir;
 }
 
 void ControllerLink::OnLeaderAt(const std::string& address) {
@@ -103,6 +104,7 @@ Heartbeat ControllerLink::Compose() const {
   heartbeat.process = context_.options.process;
   heartbeat.storing_seat = HasUnstoredSeat(catalogs_.known(), catalogs_.stored(), context_.name());
   heartbeat.catching_up = catching_up_;
+  heartbeat.ancestors = catalogs_.known().ancestors;
   describe_(heartbeat);
   return heartbeat;
 }
@@ -120,7 +122,7 @@ void ControllerLink::Send() {
   }
   context_.host.CallMessage<HeartbeatReply>(
       leader(), kHeartbeat, heartbeat, kHeartbeatTimeout,
-      [this, sequence = sequence_, target = target_, sent_at = context_.host.Now()](
+      [this, sequence = sequence_, target = target_, sent_at = context_.host.LeaseNow()](
           Result<HeartbeatReply> reply) { OnAnswer({sequence, target, sent_at, std::move(reply)}); });
 }
 
@@ -151,20 +153,20 @@ void ControllerLink::SendAfter(Duration delay) {
 }
 
 void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply) {
-  const Time now = context_.host.Now();
+  const Time now = context_.host.LeaseNow();
   failures_ = 0;
   const Duration took = now - sent_at;
   const std::chrono::milliseconds held(std::min<uint64_t>(reply.held_ms.value_or(0), took / 1ms));
   const std::optional<Time> given_at = std::min<Time>(now, sent_at + held + kJourneyAllowed);
   if (reply.refusal.ok()) heard_at_ = std::max(heard_at_, given_at);
   if (reply.vouches) vouched_at_ = std::max(vouched_at_, given_at);
-  bool fruitful = Obey(reply);
+  bool fruitful = Obey(reply, *given_at);
   if (sequence <= answered_) return;
   answered_ = sequence;
   SetRefusal(reply.refusal);
   send_catalog_ = reply.send_catalog;
   if (!refusal_.ok()) {
-    vouched_at_.reset();
+    vouched_at_ = leased_at_ = std::nullopt;
     catalogs_.HoldAfter(0);
     return send_catalog_ ? Send() : SendAfter(kHeartbeatHold);
   }
@@ -185,7 +187,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
 }
 
 // Returns whether anything came of it.
-bool ControllerLink::Obey(const HeartbeatReply& reply) {
+bool ControllerLink::Obey(const HeartbeatReply& reply, Time given_at) {
   if (catalogs_.foreign()) return false;
   if (reply.overdue != 0) overdue_ = reply.overdue;
   catalogs_.cut_overs().Hear(reply.cut_overs, context_.host.Now());
@@ -198,9 +200,12 @@ bool ControllerLink::Obey(const HeartbeatReply& reply) {
   const bool held = reply.hold_after && catalogs_.HoldAfter(*reply.hold_after);
   const bool promised = reply.promise && witness_.Promise(*reply.promise);
   const bool stored = !to_witness.empty() && witness_.Store(to_witness, catalogs_.known().stamp);
-  const bool took_all = (adopted || (!reply.catalog_patch && reply.catalog.empty())) &&
-                        (stored || (!reply.to_witness_patch && reply.to_witness.empty()));
-  if (reply.vouches && took_all && !catalogs_.known().stamp.cluster.empty()) catching_up_ = false;
+  if (reply.vouches && (adopted || (!reply.catalog_patch && reply.catalog.empty()))) {
+    leased_at_ = std::max(leased_at_, std::optional(given_at));
+    refused_by_heir_ = false;
+    const bool took_save = stored || (!reply.to_witness_patch && reply.to_witness.empty());
+    if (took_save && !catalogs_.known().stamp.cluster.empty()) catching_up_ = false;
+  }
   return held || adopted || promised || stored;
 }
 

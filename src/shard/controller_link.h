@@ -34,7 +34,9 @@ class ControllerLink {
 
   // Whether one has lately said that the witnesses have proved its catalog.
   bool vouched() const;
-  // Whether it should have said so again by now.
+  // By LeaseNow(): until when that word lasts. It counts only if the node took the catalog that came with it.
+  Time lease_end() const { return leased_at_ ? *leased_at_ + kAnswerLasts : Time::min(); }
+  // Whether it should have been renewed by now.
   bool is_late() const;
   // The last that a leader has named (HeartbeatReply).
   uint64_t overdue() const { return overdue_; }
@@ -43,7 +45,12 @@ class ControllerLink {
   // Why the last leader would not use this node: kOtherCluster or kOtherHistory. Otherwise ok.
   const Status& refusal() const { return refusal_; }
   // The process at this address would not connect, since it is of another cluster.
-  void OnOtherCluster(const std::string& address, const std::string& why);
+  // `is_heir` if that was restored from this node's.
+  void OnOtherCluster(const std::string& address, bool is_heir, const std::string& why);
+  // Whether an heir's leader has refused the node since one last vouched for it.
+  bool refused_by_heir() const { return refused_by_heir_; }
+
+  const Uid& incarnation() const { return incarnation_; }
 
   // A leader that does not hear this node has said where it is.
   void OnLeaderAt(const std::string& address);
@@ -55,7 +62,7 @@ class ControllerLink {
   struct Answer {
     uint64_t sequence;
     std::string target;
-    Time sent_at;
+    Time sent_at;  // this and the other times here are by LeaseNow()
     Result<HeartbeatReply> reply;
   };
 
@@ -65,7 +72,7 @@ class ControllerLink {
   void OnAnswer(Answer answer);
   void TakeAnswer();
   void OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply);
-  bool Obey(const HeartbeatReply& reply);
+  bool Obey(const HeartbeatReply& reply, Time given_at);
   void SetRefusal(const Status& refusal);
   void FindControllers();
   void OnFailure(const Status& error);
@@ -96,6 +103,8 @@ class ControllerLink {
   bool backing_off_ = false;
   std::optional<Time> heard_at_;
   std::optional<Time> vouched_at_;
+  std::optional<Time> leased_at_;
+  bool refused_by_heir_ = false;
   Status refusal_;
 };
 

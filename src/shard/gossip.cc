@@ -66,17 +66,52 @@ bool Gossip::IsOfCopy(const DiskAddresses& witnesses) const {
     const auto theirs = witnesses.find(disk.first);
     return theirs != witnesses.end() && theirs->second != disk.second;
   };
-  return HasBetterSources() && 2 * std::ranges::count_if(own, is_elsewhere) > std::ssize(own);
+  return HasSeenElsewhere(witnesses) ||
+         (HasBetterSources() && 2 * std::ranges::count_if(own, is_elsewhere) > std::ssize(own));
+}
+
+bool Gossip::HasSeenElsewhere(const DiskAddresses& disks) const {
+  const Time lately = context_.host.LeaseNow() - kWitnessesWordLasts;
+  return std::ranges::any_of(catalogs_.known().members, [&](const auto& member) {
+    const std::string& address = member.second.node.info.address;
+    if (member.first == context_.name() && address != context_.options.self.info.address) return false;
+    const Answers answers = AnswersOf(member.first);
+    const auto theirs = disks.find(answers.disk);
+    return answers.last > lately && theirs != disks.end() && theirs->second != address;
+  });
+}
+
+// A copy's first catalog has only a new ballot or a repair note to show for it.
+bool Gossip::HasMetLeaderOf(const CatalogStamp& stamp) const {
+  const CatalogStamp& known = catalogs_.known().stamp;
+  const WitnessState record = witness_.report().taken;
+  return stamp.noted <= known.noted &&
+         (stamp.ballot() == known.ballot() || stamp.ballot() == record.promised ||
+          stamp.ballot() == record.stored.ballot());
+}
+
+bool Gossip::MayTakeFromCaller(const Catalog& offered) const {
+  const Catalog& known = catalogs_.known();
+  if (offered.stamp == witness_.report().taken.stored) return true;
+  if (HasMetLeaderOf(offered.stamp) && !AddsAddress(offered, known)) return true;
+  if (link_.vouched() || HasSeenElsewhere(LocateWitnesses(offered))) return false;
+  // Only a witness whose loss was accepted has nobody else to hear that from.
+  const bool is_witness = std::ranges::count(known.witnesses, context_.name(), &WitnessId::name) > 0;
+  return !HasBetterSources() || known.witnesses.empty() ||
+         (is_witness && !KeepsMostWitnesses(offered, known));
+}
+
+void Gossip::OnOtherCluster(const std::string& address, bool is_heir) {
+  heir_among_seeds_ |= is_heir && Lists(seeds_, address);
 }
 
 CatalogNews Gossip::OnAsked(CatalogNews news) {
   const Catalog& known = catalogs_.known();
   if (!news.lessee.empty() && (news.stamp.cluster == known.stamp.cluster || news.stamp.cluster.empty()))
     leases_.Grant(news.lessee, news.stamp.published, known.stamp.published, context_.host.Now());
-  if (!news.catalog.empty() && news.stamp.cluster == known.stamp.cluster && HasBetterSources()) {
+  if (!news.catalog.empty() && news.stamp.cluster == known.stamp.cluster) {
     const Result<Catalog> offered = ReadCatalog(news.catalog.span());
-    if (offered.ok() && KeepsMostWitnesses(*offered, known) && AddsAddress(*offered, known))
-      news = {.stamp = news.stamp};
+    if (offered.ok() && !MayTakeFromCaller(*offered)) news = {.stamp = news.stamp};
   }
   return Compare(news);
 }
@@ -91,7 +126,9 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
           .checksums = catalogs_.checksums(),
           .disk = witness_.report().synced.disk,
           .in_doubt = IsInDoubt(),
-          .catching_up = catching_up_};
+          .catching_up = catching_up_,
+          .abstains = Abstains(),
+          .incarnation = link_.incarnation()};
 }
 
 bool Gossip::IsGivenUp() const {
@@ -104,51 +141,73 @@ bool Gossip::left_behind() const {
   return Outnumbers(outnumbered_by_, catalogs_.known().stamp) && !IsBorneOut();
 }
 
-// By a leader with proof, or by any peer of its own cluster.
-bool Gossip::IsCorroborated() const {
-  return link_.vouched() || (lonely_rounds_ < kMostLonelyRounds && !left_behind());
+// A save that most witnesses have stored may be in force, and confirmed, without any of them knowing. A
+// leader that vouches for this node outwaits the leases that it gives, but only to members, and while it is a
+// witness.
+bool Gossip::Abstains() const {
+  if (!link_.refusal().ok() || HasMetHeir()) return true;
+  const Witness::Lead lead = witness_.LeadOver(catalogs_.known());
+  return lead.in_nodes || (lead.in_versions && context_.host.LeaseNow() >= link_.lease_end());
 }
 
-bool Gossip::up_to_date() const { return IsCorroborated() && IsBorneOut(); }
+bool Gossip::HasPeers() const { return lonely_rounds_ < kMostLonelyRounds && !left_behind(); }
 
-bool Gossip::cut_off() const {
-  return !IsCorroborated() ||
-         (!link_.vouched() && !HeardWitnessesWithin(ControllerLink::kContactTimeout, Counting::kCaughtUp));
+bool Gossip::up_to_date() const { return link_.vouched() || (HasPeers() && IsBorneOut()); }
+
+Time Gossip::LeaseEnd() const {
+  // No leader waits for a node that it does not list.
+  if (!catalogs_.known().members.contains(context_.name())) return Time::min();
+  if (!HasPeers() || !link_.refusal().ok() || HasMetHeir()) return link_.lease_end();
+  const Time with_all = std::min(WhenMostAnswered(&Answers::vouching), WhenAllAnswered(&Answers::vouching));
+  return std::max(link_.lease_end(),
+                  std::max(with_all, WhenMostAnswered(&Answers::caught_up)) + kAnswerLasts);
 }
 
 bool Gossip::IsBorneOut() const {
-  return link_.vouched() || context_.host.Now() < vouched_until_ ||
-         HeardWitnessesWithin(kWitnessesWordLasts, Counting::kAny);
+  return link_.vouched() || context_.host.LeaseNow() < vouched_until_ || WitnessesBearOut();
 }
 
 // A witness whose node answers from another disk knows nothing, but there is no use in waiting for it either.
-bool Gossip::HeardWitnessesWithin(Duration time, Counting counting) const {
-  const Catalog& catalog = catalogs_.known();
-  bool all_answered = true;
-  bool most_know = true;
-  for (const auto* group : {&catalog.witnesses, &catalog.incoming}) {
-    size_t knowing = 0;
-    for (const WitnessId& witness : *group) {
-      const std::optional<Answer> answer = HeardWithin(witness.name, time);
-      all_answered = all_answered && answer.has_value();
-      if (answer && answer->disk == witness.disk && (counting == Counting::kAny || !answer->catching_up))
-        ++knowing;
-    }
-    most_know = most_know && (group->empty() || 2 * knowing > group->size());
-  }
-  return all_answered || most_know;
+bool Gossip::WitnessesBearOut() const {
+  return std::max(WhenMostAnswered(&Answers::last), WhenAllAnswered(&Answers::last)) >
+         context_.host.LeaseNow() - kWitnessesWordLasts;
 }
 
-std::optional<Gossip::Answer> Gossip::HeardWithin(const std::string& name, Duration time) const {
+// Of the witnesses' own disks.
+Time Gossip::WhenMostAnswered(Time Answers::* kind) const {
+  return WhenMostWitnesses(catalogs_.known(), context_.host.LeaseNow(), [&](const WitnessId& witness) {
+    const Answers answers = AnswersOf(witness.name);
+    return answers.disk == witness.disk ? answers.*kind : Time::min();
+  });
+}
+
+// Of the witnesses' nodes, from whatever disks.
+Time Gossip::WhenAllAnswered(Time Answers::* kind) const {
+  Time when = context_.host.LeaseNow();
+  for (const auto* group : {&catalogs_.known().witnesses, &catalogs_.known().incoming}) {
+    for (const WitnessId& witness : *group) when = std::min(when, AnswersOf(witness.name).*kind);
+  }
+  return when;
+}
+
+Gossip::Answers Gossip::AnswersOf(const std::string& name) const {
   if (name == context_.name()) {
-    if (IsInDoubt()) return std::nullopt;
-    return Answer{witness_.report().synced.disk, context_.host.Now(), catching_up_};
+    Answers own;
+    if (!IsInDoubt())
+      own.Add(witness_.report().synced.disk, context_.host.LeaseNow(), Abstains(), catching_up_);
+    return own;
   }
   const auto member = catalogs_.known().members.find(name);
-  if (member == catalogs_.known().members.end()) return std::nullopt;
-  const auto answer = answers_.find(member->second.node.info.address);
-  if (answer == answers_.end() || context_.host.Now() - answer->second.at >= time) return std::nullopt;
-  return answer->second;
+  if (member == catalogs_.known().members.end()) return {};
+  const auto answers = answers_.find(member->second.node.info.address);
+  return answers == answers_.end() ? Answers() : answers->second;
+}
+
+void Gossip::Answers::Add(const Uid& from_disk, Time asked_at, bool abstains, bool catching_up) {
+  if (from_disk != disk) *this = {.disk = from_disk};
+  last = asked_at;
+  if (!abstains) vouching = asked_at;
+  if (!abstains && !catching_up) caught_up = asked_at;
 }
 
 std::set<std::string> Gossip::ChooseWitnesses() const {
@@ -197,11 +256,12 @@ bool Gossip::MayJoin(const CatalogNews& news) {
 
 void Gossip::BeginRound() {
   leases_.Expire(context_.host.Now());
-  catching_up_ = catching_up_ && cut_off();
+  catching_up_ = catching_up_ && context_.host.LeaseNow() >= LeaseEnd();
   if (link_.vouched() && !catalogs_.empty()) {
     compared_ = true;
     outnumbered_by_ = {};
-    vouched_until_ = context_.host.Now() + kWitnessesWordLasts;
+    heir_among_seeds_ = false;
+    vouched_until_ = context_.host.LeaseNow() + kWitnessesWordLasts;
     // Once the leader's word has lapsed, only a peer's will do. So they are asked before that.
     if (!link_.is_late()) lonely_rounds_ = kMostLonelyRounds;
     strangers_at_ = {};
@@ -225,7 +285,10 @@ void Gossip::BeginRound() {
 
 void Gossip::Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round) {
   ++round->pending;
-  const auto on_reply = [this, address, stranger, round](const Result<CatalogNews>& theirs) {
+  const auto on_reply = [this, address, stranger, round,
+                         asked_at = context_.host.LeaseNow()](Result<CatalogNews> theirs) {
+    if (theirs.ok() && theirs->incarnation == link_.incarnation())
+      theirs = Status(Code::kUnavailable, "the address is this node's own");
     seeds_clusters_.erase(address);
     if (theirs.ok()) {
       if (!theirs->stamp.cluster.empty() && Lists(seeds_, address))
@@ -236,7 +299,7 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
         context_.host.Call(address, kCompareCatalogs, Encode(ours), kCompareTimeout,
                            [](const Result<Bytes>&) {});
       }
-      NoteAnswer(address, *theirs);
+      NoteAnswer(address, *theirs, asked_at);
     }
     if (const auto kept = strangers_.find(address); kept != strangers_.end()) {
       const bool slow = theirs.status().code() == Code::kDeadlineExceeded;
@@ -250,15 +313,19 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
   context_.host.CallMessage<CatalogNews>(address, kCompareCatalogs, question, kCompareTimeout, on_reply);
 }
 
-void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs) {
-  const Time now = context_.host.Now();
-  std::erase_if(answers_, [&](const auto& entry) { return now - entry.second.at > kWitnessesWordLasts; });
+void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs, Time asked_at) {
+  std::erase_if(answers_,
+                [&](const auto& entry) { return entry.second.last < asked_at - kWitnessesWordLasts; });
   const CatalogStamp& ours = catalogs_.known().stamp;
-  if (!theirs.in_doubt && !Supersedes(theirs.stamp, ours) && !Outnumbers(theirs.stamp, ours))
-    answers_[address] = {theirs.disk, now, theirs.catching_up};
+  if (!theirs.in_doubt && !Supersedes(theirs.stamp, ours) && !Outnumbers(theirs.stamp, ours)) {
+    // A disk keeps its identity when it is stamped for another cluster.
+    const bool is_foreign = !theirs.stamp.cluster.empty() && theirs.stamp.cluster != ours.cluster;
+    answers_[address].Add(is_foreign ? Uid() : theirs.disk, asked_at, theirs.abstains && !is_foreign,
+                          theirs.catching_up);
+  }
   if (theirs.stamp.cluster.empty() || theirs.stamp.cluster != catalogs_.known().stamp.cluster) return;
   lonely_rounds_ = 0;
-  if (Lists(seeds_, address)) seed_agrees_until_ = now + 2 * kLongestStrangersInterval;
+  if (Lists(seeds_, address)) seed_agrees_until_ = context_.host.Now() + 2 * kLongestStrangersInterval;
 }
 
 void Gossip::EndRound(const Round& round) {

@@ -31,14 +31,19 @@ class Gossip {
   void Start();
 
   // Whether a leader with these witnesses is of a restored copy of the cluster, which knows the original's
-  // addresses: it has most of our witnesses' disks elsewhere, though a leader or they bear out our catalog,
-  // or have yet to be asked. A recovery alone shows nothing: nodes whose loss was accepted bear each other
-  // out. Nor does one move, after which a leader's notice may be our only way to it.
+  // addresses. One disk cannot be in two places: it has one that has just answered us at another address, or
+  // most of our witnesses' elsewhere, though a leader or they bear out our catalog, or have yet to be asked.
+  // A recovery alone shows nothing, since nodes whose loss was accepted bear each other out.
   bool IsOfCopy(const DiskAddresses& witnesses) const;
 
   // Answers kCompareCatalogs. A caller may be of such a copy, and one address would lead us to the rest. So
-  // while our leader or witnesses can tell us, a catalog that keeps most of those must add no address.
+  // it is not believed in anything that our own leader or witnesses could tell us.
   CatalogNews OnAsked(CatalogNews news);
+
+  // As in ControllerLink.
+  void OnOtherCluster(const std::string& address, bool is_heir);
+  // As in Heartbeat.
+  bool HasMetHeir() const { return heir_among_seeds_ || link_.refused_by_heir(); }
 
   // Whether, since it started, the node has compared its catalog with a proven leader's or a peer's, or has
   // tried and found nobody. Until then it may be on an old disk, and must not tell readers what is current.
@@ -48,15 +53,18 @@ class Gossip {
   // Whether a leader with proof, or most of the catalog's witnesses, have lately had the chance to correct
   // its catalog. Other peers may have missed the same versions.
   bool up_to_date() const;
-  // Whether versions may be published that it will not hear of. True within kNodeLease of the cut. No leader
-  // publishes without most witnesses, or beside the one that answers this node. A witness that has restarted
-  // may have forgotten a publish, so until it has had a lease its word counts only together with all the
-  // others'.
-  bool cut_off() const;
+  // By LeaseNow(): until when no publish or removal can return that the node has not heard of. That is
+  // kAnswerLasts after it asked, and most witnesses' own disks had stored nothing that it lacks. A leader
+  // with proof may speak for them. A witness that has restarted may have forgotten a publish, so until it has
+  // had a lease its word counts only if all the others answer too.
+  Time LeaseEnd() const;
   // For the leader, whose publishes must outwait the peers that this node has kept from saying so.
   LeasedVersions leased() const { return leases_.Outstanding(context_.host.Now()); }
-  // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster.
-  bool seed_agrees() const { return context_.host.Now() < seed_agrees_until_; }
+  // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster,
+  // and its heir does not have both another seed and the leader.
+  bool seed_agrees() const {
+    return context_.host.Now() < seed_agrees_until_ && !(heir_among_seeds_ && link_.refused_by_heir());
+  }
 
  private:
   static constexpr uint32_t kMostLonelyRounds = 3;
@@ -68,26 +76,35 @@ class Gossip {
     bool asked_strangers = false;
   };
 
-  struct Answer {
+  // Each time is that of the question, by LeaseNow().
+  struct Answers {
     Uid disk;
-    Time at;
-    bool catching_up = false;
+    Time last = Time::min();       // that had nothing newer than our catalog
+    Time vouching = Time::min();   // and did not abstain
+    Time caught_up = Time::min();  // and was not catching up
+
+    void Add(const Uid& from_disk, Time asked_at, bool abstains, bool catching_up);
   };
-  enum class Counting : uint8_t { kAny, kCaughtUp };
 
   CatalogNews Compare(const CatalogNews& news);
   void BeginRound();
   void Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round);
   void EndRound(const Round& round);
-  void NoteAnswer(const std::string& address, const CatalogNews& theirs);
-  bool IsCorroborated() const;
+  void NoteAnswer(const std::string& address, const CatalogNews& theirs, Time asked_at);
+  bool HasPeers() const;
   bool left_behind() const;
   bool IsGivenUp() const;
   bool IsBorneOut() const;
   bool HasBetterSources() const;
   bool IsInDoubt() const;
-  bool HeardWitnessesWithin(Duration time, Counting counting) const;
-  std::optional<Answer> HeardWithin(const std::string& name, Duration time) const;
+  bool Abstains() const;
+  bool MayTakeFromCaller(const Catalog& offered) const;
+  bool HasMetLeaderOf(const CatalogStamp& stamp) const;
+  bool HasSeenElsewhere(const DiskAddresses& disks) const;
+  bool WitnessesBearOut() const;
+  Time WhenMostAnswered(Time Answers::* kind) const;
+  Time WhenAllAnswered(Time Answers::* kind) const;
+  Answers AnswersOf(const std::string& name) const;
   std::set<std::string> ChooseWitnesses() const;
   void Learn(const CatalogNews& news);
   bool MayJoin(const CatalogNews& news);
@@ -105,11 +122,12 @@ class Gossip {
   bool catching_up_ = true;
   uint32_t rounds_ = 0;
   uint32_t lonely_rounds_ = kMostLonelyRounds;  // in a row, in which no peer of its cluster answered
-  Time vouched_until_;
+  Time vouched_until_;                          // by LeaseNow()
   CatalogStamp outnumbered_by_;
-  std::map<std::string, Answer> answers_;  // the recent ones, by address
+  std::map<std::string, Answers> answers_;  // the recent ones, by address
   PeerLeases leases_;
   Time seed_agrees_until_;
+  bool heir_among_seeds_ = false;  // since a leader last vouched for the node
   Time strangers_at_;
   Duration strangers_interval_{};
   std::map<std::string, uint32_t> strangers_;  // those in use, and their timeouts in a row

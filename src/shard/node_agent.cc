@@ -115,6 +115,12 @@ Status NodeAgent::Start() {
   return {};
 }
 
+void NodeAgent::OnOtherCluster(const std::string& address, const ClusterId& theirs, const std::string& why) {
+  const bool is_heir = theirs.DescendsFrom(catalogs_.known().stamp.cluster);
+  link_.OnOtherCluster(address, is_heir, why);
+  gossip_.OnOtherCluster(address, is_heir);
+}
+
 // Whether the node's catalog is one that readers may be told of.
 Status NodeAgent::Belongs() const {
   if (catalogs_.foreign()) {
@@ -157,17 +163,18 @@ void NodeAgent::Declare() {
   const uint64_t known = catalogs_.known().stamp.published;
   const uint64_t overdue = std::min(link_.overdue(), known);
   // A publish may have returned without this node, until a leader's first word with proof.
-  const bool was_vouched = std::exchange(was_vouched_, link_.vouched());
-  if (!was_vouched || !link_.vouched() || known < known_without_leader_) known_without_leader_ = known;
+  const bool is_leased = context_.host.LeaseNow() < link_.lease_end();
+  if (!std::exchange(was_leased_, is_leased) || !is_leased || known < known_without_leader_)
+    known_without_leader_ = known;
   // No leader would wait for the end of a grace that it cannot hear of.
   belongs ? Tell(catalogs_.current(), std::max(overdue, std::min(known_without_leader_, catalogs_.current())))
           : Tell(0, 0);
   // Its disk may keep it from telling readers of that publish.
   const bool withholds = std::max(shown.published, overdue) < known_without_leader_;
-  const Health health = !belongs || withholds || gossip_.cut_off() ? Health::kCutOff
-                        : HoldsCurrent()                           ? Health::kServing
-                                                                   : Health::kBehind;
-  context_.host.Declare(!catalogs_.foreign() ? shown.cluster : Uid(), health);
+  const Health health = !belongs || withholds ? Health::kCutOff
+                        : HoldsCurrent()      ? Health::kServing
+                                              : Health::kBehind;
+  context_.host.Declare(!catalogs_.foreign() ? shown.cluster : Uid(), health, gossip_.LeaseEnd());
 }
 
 void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
@@ -399,6 +406,11 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   }
   heartbeat.required = read_path_.news().required();
   heartbeat.leased = gossip_.leased();
+  heartbeat.has_met_heir = gossip_.HasMetHeir();
+  if (heartbeat.has_met_heir) {
+    heartbeat.vitals.troubles.emplace_back(
+        "it was left out of a restore: start the restored nodes, or restart this one to go on without them");
+  }
   heartbeat.usage.memory_limit_bytes = context_.options.RowLimitBytes();
   heartbeat.usage.clients = read_path_.clients().count();
   heartbeat.usage.has_clients = heartbeat.usage.clients > 0;
@@ -503,7 +515,7 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
     }
     case kLeaderNotice: {
       SHEAF_ASSIGN(const auto notice, DecodeRequest<LeaderNotice>(request));
-      if (!gossip_.IsOfCopy(notice.witnesses)) link_.OnLeaderAt(notice.address);
+      if (!link_.vouched() && !gossip_.IsOfCopy(notice.witnesses)) link_.OnLeaderAt(notice.address);
       ReplyWith(reply, {});
       return {};
     }

@@ -50,9 +50,7 @@ class NodeAgent {
   Status Ready() const;
 
   // The process at this address would not connect, since it is of another cluster.
-  void OnOtherCluster(const std::string& address, const std::string& why) {
-    link_.OnOtherCluster(address, why);
-  }
+  void OnOtherCluster(const std::string& address, const ClusterId& theirs, const std::string& why);
 
   // The one that readers are shown.
   const Catalog& catalog() const { return catalogs_.shown(); }
@@ -113,7 +111,7 @@ class NodeAgent {
   bool witness_postponed_ = false;
   std::optional<Revision> first_vouched_;  // of the catalogs that it has known since
   uint64_t known_without_leader_ = 0;      // the newest version, when it last had none
-  bool was_vouched_ = false;
+  bool was_leased_ = false;
   bool load_begun_ = false;
   Status load_failure_;
   std::unique_ptr<ShardStore> half_loaded_;  // it has the current versions, and is loading the others

@@ -38,7 +38,8 @@ class NodeHost {
 
   virtual ~NodeHost() = default;
 
-  virtual Time Now() const = 0;  // for any thread
+  virtual Time Now() const = 0;       // for any thread
+  virtual Time LeaseNow() const = 0;  // as in base/lease_clock.h
   virtual void After(Duration delay, Task task) = 0;
 
   // Runs `work` on the lane, then `done`. A lane's `done` tasks keep the order of its jobs.
@@ -60,7 +61,8 @@ class NodeHost {
   virtual void ReleaseSpareMemory() = 0;
 
   // What the node's connections say of it from now on. `founding` is empty until it has a version.
-  virtual void Declare(const Uid& founding, Health health) = 0;
+  // From `lease_end` on, by LeaseNow(), they say that it is cut off.
+  virtual void Declare(const Uid& founding, Health health, Time lease_end) = 0;
 
   virtual void Note(const std::string& text) = 0;
   virtual void Warn(const std::string& text) = 0;

@@ -31,7 +31,9 @@ struct CatalogNews {
   bool in_doubt = false;                // it has yet to read its catalog or its witness record
   std::string lessee;                   // the name of a caller that may take the answer for a lease
   bool catching_up = false;             // it has had no lease since it started, perhaps on an old disk
-  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt, lessee, catching_up)
+  bool abstains = false;                // its catalog may be out of date, so its answer gives no lease
+  Uid incarnation;                      // of the sender, who may turn out to be the caller itself
+  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt, lessee, catching_up, abstains, incarnation)
 };
 
 struct FindCopy {

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "base/lease_clock.h"
 #include "base/log.h"
 #include "base/thread.h"
 #include "model/read_messages.h"
@@ -85,7 +86,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
                        .on_refusal =
                            [this](const std::string& address, const Refusal& refusal) {
                              if (refusal.kind == Refusal::Kind::kAnotherCluster)
-                               agent_.OnOtherCluster(address, refusal.why);
+                               agent_.OnOtherCluster(address, refusal.peer.cluster, refusal.why);
                            }}),
       repair_client_(bulk_loop_, security, {.expected = AnyOf(Role::kShard)}),
       upload_client_(bulk_loop_, security, {.expected = AnyOf(Role::kShard)}),
@@ -111,7 +112,6 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
   agent_loop_.Call([&] {
     status = server_->Listen(settings.listen);
     if (status.ok()) status = agent_.Start();
-    if (status.ok()) WatchForPauses();
   });
   SHEAF_TRY(status);
   // This waits behind the first load, during which the node serves nothing.
@@ -129,11 +129,6 @@ Status ShardServer::Stop() {
     for (EventLoop* loop : {&agent_loop_, &bulk_loop_, &store_loop_, &catalog_loop_}) loop->Stop();
   }
   return halt_cause_;
-}
-
-void ShardServer::WatchForPauses() {
-  security_.identity().pauses().Beat(Now());
-  After(PauseWatch::kBeatInterval, [this] { WatchForPauses(); });
 }
 
 void ShardServer::AddRoutes() {
@@ -196,6 +191,8 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
 
 Time ShardServer::Now() const { return sheaf::Now(); }
 
+Time ShardServer::LeaseNow() const { return sheaf::LeaseNow(); }
+
 void ShardServer::After(Duration delay, Task task) { agent_loop_.After(delay, std::move(task)); }
 
 void ShardServer::Run(Lane lane, Task work, Task done) {
@@ -234,12 +231,13 @@ void ShardServer::ReleaseSpareMemory() {
   Run(Lane::kMemory, Bytes::EmptyPool, [this, trim] { Run(Lane::kStore, Bytes::EmptyPool, trim); });
 }
 
-void ShardServer::Declare(const Uid& founding, Health health) {
+void ShardServer::Declare(const Uid& founding, Health health, Time lease_end) {
   if (std::exchange(founding_, founding) != founding)
     security_.identity().SetFounding(founding,
                                      founding.empty() ? std::vector<Uid>() : agent_.catalog().ancestors);
   security_.identity().SetCatalogLevel(agent_.catalog().level);
   security_.identity().SetHealth(health);
+  security_.identity().SetLeaseEnd(lease_end);
   callers_->SetLimits(agent_.catalog().caller_limits);
 }
 

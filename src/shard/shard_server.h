@@ -48,10 +48,10 @@ class ShardServer final : private NodeHost {
 
   Status Open(const ShardSettings& settings, const Security& security);
   void AddRoutes();
-  void WatchForPauses();
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
 
   Time Now() const override;
+  Time LeaseNow() const override;
   void After(Duration delay, Task task) override;
   void Run(Lane lane, Task work, Task done) override;
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
@@ -59,7 +59,7 @@ class ShardServer final : private NodeHost {
   std::vector<std::string> FindServers(const std::vector<std::string>& configured) override;
   void CloseUploads() override { upload_client_.CloseUnused(); }
   void ReleaseSpareMemory() override;
-  void Declare(const Uid& founding, Health health) override;
+  void Declare(const Uid& founding, Health health, Time lease_end) override;
   void Note(const std::string& text) override;
   void Warn(const std::string& text) override;
   void Halt(const Status& cause) override;

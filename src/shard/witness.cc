@@ -82,8 +82,25 @@ void Witness::BeginAgain() {
 bool Witness::HasLeftBehind(const CatalogStamp& stamp) const {
   const CatalogStamp& stored = synced_.state.stored;
   if (stamp.cluster != stored.cluster || stamp.ballot() >= stored.ballot()) return false;
-  const Result<Catalog> catalog = ReadCatalog(synced_.catalog.span());
+  const Result<Catalog>& catalog = ReadSynced();
   return catalog.ok() && !catalog->Follows(stamp);
+}
+
+Witness::Lead Witness::LeadOver(const Catalog& known) const {
+  const CatalogStamp& stored = synced_.state.stored;
+  if (stored.cluster.empty() || !Supersedes(stored, known.stamp)) return {};
+  const Result<Catalog>& record = ReadSynced();
+  if (!record.ok()) return {.in_nodes = true, .in_versions = true};
+  const auto is_forgotten = [&](const auto& member) { return !record->members.contains(member.first); };
+  return {.in_nodes = record->witnesses != known.witnesses || record->incoming != known.incoming ||
+                      std::ranges::any_of(known.members, is_forgotten),
+          .in_versions = stored.published != known.stamp.published || record->removals != known.removals};
+}
+
+const Result<Catalog>& Witness::ReadSynced() const {
+  if (!read_ || read_->first != synced_.state.stored)
+    read_.emplace(synced_.state.stored, ReadCatalog(synced_.catalog.span()));
+  return read_->second;
 }
 
 bool Witness::Promise(Ballot ballot) {

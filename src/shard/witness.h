@@ -58,7 +58,15 @@ class Witness {
   // Whether that catalog is of a later history. A node with both would be of no use to either.
   bool HasLeftBehind(const CatalogStamp& stamp) const;
 
+  // In what that catalog has gone on from another.
+  struct Lead {
+    bool in_nodes = false;     // it has other witnesses, or has forgotten a member
+    bool in_versions = false;  // by a publish or a removal
+  };
+  Lead LeadOver(const Catalog& known) const;
+
  private:
+  const Result<Catalog>& ReadSynced() const;
   Status Take(const Result<Record>& record);
   void BeginAgain();
   void Write();
@@ -70,6 +78,7 @@ class Witness {
 
   Record taken_;
   Record synced_;
+  mutable std::optional<std::pair<CatalogStamp, Result<Catalog>>> read_;  // synced_.catalog, once asked for
   Status unread_;
   bool writing_ = false;
   bool failing_ = false;

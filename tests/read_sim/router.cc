@@ -74,7 +74,6 @@ void Router::OnTerms(Time sent, const LeaseTerms& terms) {
 }
 
 void Router::UpdateHealth() {
-  identity_.pauses().Beat(now());
   news_.Update(reader_.warm_version(), *catalog()->cut_overs, now());
   lease_.Update(state(), catalog()->routes.released, now());
   const Health health = currency().HealthOf(lease_, now());

@@ -26,8 +26,14 @@ void Curator::Start() {
       return;
     } else if (simulator.Chance(kDropChance)) {
       const DropModel drop{kModels.back(), /*force=*/!simulator.Chance(kUnforcedChance)};
-      Command(world_, life_, drop, [&simulator](const Status& outcome) {
-        if (outcome.ok()) simulator.Count("models dropped");
+      std::vector<Uid> doomed;
+      for (const VersionRecord& version : versions) {
+        if (version.manifest.model == drop.model) doomed.push_back(version.manifest.identity);
+      }
+      Command(world_, life_, drop, [this, &simulator, doomed](const Status& outcome) {
+        if (!outcome.ok()) return;
+        simulator.Count("models dropped");
+        leases_.OnRemoved(doomed);
       });
     } else if (!versions.empty()) {
       Act(simulator.Pick(versions));
@@ -55,8 +61,11 @@ void Curator::Ask(uint64_t number, VersionAction action) {
   LifeHandle& command = commands_[number];
   if (command != nullptr) command->alive = false;
   command = NewLife(life_->name);
+  const VersionRecord* version = world_.checker.newest().FindVersion(number);
+  const Uid identity = version != nullptr ? version->manifest.identity : Uid();
   Command(world_, command, ChangeVersion{number, action}, [=, this](const Status& outcome) {
     commands_.erase(number);
+    if (outcome.ok() && action == VersionAction::kDiscard) leases_.OnRemoved({identity});
     if (outcome.ok() && action != VersionAction::kUnpin)
       world_.simulator.Count(action == VersionAction::kPin ? "pins" : "discards");
   });

@@ -3,13 +3,13 @@
 
 #include <map>
 
-#include "sim/world.h"
+#include "sim/lease_checker.h"
 
 namespace sheaf::sim {
 
 class Curator {
  public:
-  explicit Curator(World& world) : world_(world) {}
+  Curator(World& world, LeaseChecker& leases) : world_(world), leases_(leases) {}
 
   void Start();
   // Begins no more commands.
@@ -22,6 +22,7 @@ class Curator {
   void Ask(uint64_t number, VersionAction action);
 
   World& world_;
+  LeaseChecker& leases_;
   LifeHandle life_ = NewLife("curator");
   bool rests_ = false;
   bool cleans_up_ = false;

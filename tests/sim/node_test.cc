@@ -194,6 +194,7 @@ class TwoHistoriesTest : public NodeTest {
         ASSERT_TRUE(is_stray || !stamps || StampFolder(nodes_[node]->disk(), kRestored).ok());
         nodes_[node]->Start();
       }
+      simulator_.RunFor(kAmpleTime);  // They believe a caller only once they have found nobody better.
       control_.catalog = snapshot;
       ASSERT_TRUE(is_stray || !stamps || Refound(control_.catalog, kRestored).ok());
       control_.catalog.lineage.Succeed(snapshot.stamp);

@@ -37,7 +37,13 @@ class SimNode final : private NodeHost {
   const NodeAgent& agent() const { return *agent_; }
   // Puts off the jobs that the lane is given from now on.
   void Delay(Lane lane, Duration time) { lane_free_at_.at(static_cast<size_t>(lane)) = Now() + time; }
-  Health health() const { return health_; }
+  Health health() const { return LeaseNow() < lease_end_ ? health_ : Health::kCutOff; }
+  // As if its machine had just woken from a suspension of that length.
+  void AddSuspension(Duration time) { suspended_ += time; }
+  // As the transport does when a hello is refused.
+  void MeetOtherCluster(const std::string& address, const ClusterId& theirs) {
+    agent_->OnOtherCluster(address, theirs, "another cluster");
+  }
   Life& life() { return *life_; }
   MemoryEnv& disk() { return disk_; }
 
@@ -75,13 +81,17 @@ class SimNode final : private NodeHost {
   void ShowWitnessRecord();
 
   Time Now() const override { return simulator_.now(); }
+  Time LeaseNow() const override { return Now() + suspended_; }
   void After(Duration delay, Task task) override;
   void Run(Lane lane, Task work, Task done) override;
   void Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
             ReplyTask done) override;
   void CloseUploads() override { uploads_to_.clear(); }
   void ReleaseSpareMemory() override {}
-  void Declare(const Uid&, Health health) override { health_ = health; }
+  void Declare(const Uid&, Health health, Time lease_end) override {
+    health_ = health;
+    lease_end_ = lease_end;
+  }
   void Note(const std::string& text) override;
   void Warn(const std::string& text) override;
   void Halt(const Status& cause) override;
@@ -101,6 +111,8 @@ class SimNode final : private NodeHost {
   CatalogStamp shown_;
   CatalogStamp witnessed_;
   Health health_ = Health::kCutOff;
+  Time lease_end_;
+  Duration suspended_ = 24h;  // so that a mix-up of the two clocks shows
   std::optional<bool> doom_;  // whether with a power cut
 };
 

@@ -50,6 +50,7 @@ class Run {
     for (Reader& reader : readers_) reader.Start();
     if (rolls_out_) curator_.Start();
     nemesis_.Start();
+    leases_.Start();
     Audit();
     simulator_.RunFor(simulator_.Between(kShortestTrouble, kLongestTrouble));
     nemesis_.Stop();
@@ -367,7 +368,8 @@ class Run {
   std::array<Publisher, 2> publishers_ = {Publisher(world_, "alpha", rolls_out_),
                                           Publisher(world_, "beta", rolls_out_)};
   std::deque<Reader> readers_;
-  Curator curator_{world_};
+  LeaseChecker leases_{world_};
+  Curator curator_{world_, leases_};
   Administrator administrator_{world_};
   bool may_wipe_ = true;
 };

@@ -40,10 +40,8 @@ bool LeadToOnePlace(const std::string& one, const std::string& other) {
 }
 
 // A seed may be spelled otherwise than its node advertises, so the running and the lost ones go by name.
-Result<std::vector<std::string>> NameSeeds(const ClusterConfig& config, ControlClient& control,
-                                           const std::vector<std::string>& lost) {
-  SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
-  SHEAF_ASSIGN(const ClusterStatus status, control.GetStatus());
+std::vector<std::string> NameSeeds(const ClusterConfig& config, const ClusterStatus& status,
+                                   const Security& security, const std::vector<std::string>& lost) {
   std::vector<std::string> addresses = config.seeds;
   std::erase_if(addresses, [&](const std::string& seed) { return Lists(lost, seed); });
   addresses = security.resolver()->FindServers(addresses, /*patience=*/1min);
@@ -57,6 +55,24 @@ Result<std::vector<std::string>> NameSeeds(const ClusterConfig& config, ControlC
     if (node != status.nodes.end()) seed = node->node.info.name;
   }
   return seeds;
+}
+
+// Nodes that are only cut off from the leader would go on vouching for their version to each other.
+Status CheckStopped(const ClusterStatus& status, const Security& security, std::vector<std::string> lost) {
+  for (const OtherHistory& history : status.recovery.other_histories)
+    std::erase_if(lost, [&](const std::string& name) { return Lists(history.nodes, name); });
+  for (const ForeignNode& refused : status.recovery.foreign) std::erase(lost, refused.name);
+  std::vector<std::string> addresses;
+  for (const NodeStatus& each : status.nodes) {
+    if (each.up) std::erase(lost, each.node.info.name);
+    if (Lists(lost, each.node.info.name)) addresses.push_back(each.node.info.address);
+  }
+  std::vector<std::string> running = NameThoseThatAnswer(std::move(addresses), security);
+  std::erase_if(running, [&](const std::string& name) { return !Lists(lost, name); });
+  if (running.empty()) return {};
+  return Error(Code::kConflict,
+               "these nodes are running, though the leader does not hear them: ", JoinNames(running),
+               ". Mend the network, or stop them before you accept their loss");
 }
 
 // After a restore the leader takes a new ballot, and awaits even live witnesses until they have answered it.
@@ -80,7 +96,10 @@ Status RunRecover(const RecoverFlags& flags) {
   SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
   if (!request.accept_loss.empty()) {
-    SHEAF_ASSIGN(request.seeds, NameSeeds(config, *control, request.accept_loss));
+    SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
+    SHEAF_ASSIGN(const ClusterStatus before, control->GetStatus());
+    SHEAF_TRY(CheckStopped(before, security, request.accept_loss));
+    request.seeds = NameSeeds(config, before, security, request.accept_loss);
   }
   const bool decides =
       !request.accept_loss.empty() || request.next_version || !request.discard_histories.empty();

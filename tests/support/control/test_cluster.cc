@@ -289,6 +289,8 @@ void TestCluster::SendHeartbeat(FakeNode& node, Heartbeat report) {
   report.incarnation = node.incarnation;
   if (checks_addresses) report.process = node.incarnation.high;
   report.sequence = ++node.sequence;
+  report.ancestors = node.known.ancestors;
+  report.has_met_heir = node.has_met_heir;
   report.session = node.session;
   report.catching_up = node.catching_up && node.level > kLowestServerLevel;
   if (node.last_reply.send_catalog && node.sends_catalogs) report.catalog = node.known;

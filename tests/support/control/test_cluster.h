@@ -59,6 +59,7 @@ struct FakeNode {
   HeartbeatReply last_reply;
   bool waiting = false;
   bool catching_up = true;
+  bool has_met_heir = false;
   Bytes last_report;
 };
 

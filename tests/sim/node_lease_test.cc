@@ -1,0 +1,180 @@
+// When a node may answer without a mark, and whose catalog it believes.
+#include "sim/test_nodes.h"
+
+namespace sheaf::sim {
+namespace {
+
+// All three nodes are witnesses. Their leader has gone, and can be switched on again.
+class NodeLeaseTest : public NodeTest {
+ protected:
+  void SetUp() override {
+    network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
+      if (!leads_) return reply(Status(Code::kNotLeader, "no leader"));
+      const Heartbeat heartbeat = *Decode<Heartbeat>(request);
+      disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
+      HeartbeatReply answer = answer_;
+      if (heartbeat.known != catalog().stamp) answer.catalog = Encode(catalog());
+      reply(Encode(answer));
+    });
+    catalog().lineage.branches = {{.ballot = {1, 0}}};
+    StartNodes();
+    for (const NodeInfo& info : infos_) catalog().witnesses.push_back({info.name, disks_[info.name]});
+    Publish(ChangeKind::kReplace, CountingRows(10, 100));
+    LoseLeader();
+    ASSERT_EQ(CountUnmarked(), 3);
+  }
+
+  Catalog& catalog() { return control_.catalog; }
+
+  void Lead() {
+    leads_ = true;
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  void LoseLeader() {
+    leads_ = false;
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  int64_t CountUnmarked() const {
+    return std::ranges::count_if(
+        nodes_, [](const auto& node) { return node->running() && !MayBeStale(node->health()); });
+  }
+
+  // The witnesses store a save, and never hear that it came into force.
+  void LoseLeaderWhileSaving(const std::function<void(Catalog&)>& edit) {
+    Catalog save = catalog();
+    ++save.stamp.revision.sequence;
+    edit(save);
+    answer_.to_witness = Encode(save);
+    Lead();
+    LoseLeader();
+  }
+
+  // Of a copy of c's disk at another address, which has accepted the loss of the others.
+  Catalog Rehearsed() {
+    Catalog copy = catalog();
+    copy.lineage.Succeed(copy.stamp);
+    copy.lineage.branches.push_back({copy.stamp, {5, 0}, copy.next_serial, copy.next_serial});
+    copy.stamp.revision.epoch = 5;
+    copy.witnesses = {{"c", disks_["c"]}};
+    copy.members.at("c").node.info.address = "elsewhere";
+    return copy;
+  }
+
+  bool TakesFromCaller(const Catalog& offered) {
+    EXPECT_TRUE(Call(0, kCompareCatalogs, Encode(CatalogNews{offered.stamp, Encode(offered)})).ok());
+    return nodes_[0]->catalogs().known().stamp == offered.stamp;
+  }
+
+  bool leads_ = true;
+  HeartbeatReply answer_{.session = 1, .promise = Ballot{1, 0}, .vouches = true};
+  std::map<std::string, Uid> disks_;
+};
+
+TEST_F(NodeLeaseTest, WitnessesThatHaveStoredTheirOwnReplacementVouchNoMore) {
+  LoseLeaderWhileSaving([&](Catalog& save) { save.incoming = {{"c", disks_["c"]}}; });
+  EXPECT_EQ(CountUnmarked(), 0);
+  Restart(0);
+  EXPECT_EQ(nodes_[0]->agent().Ready().ToString(), "ok");
+}
+
+TEST_F(NodeLeaseTest, NorDoThoseThatCrashedWithARemovalOnlyInTheirRecords) {
+  LoseLeaderWhileSaving([](Catalog& save) { save.removals = {{4, 4}}; });
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  for (const size_t node : {0, 1, 2}) Restart(node);
+  EXPECT_EQ(CountUnmarked(), 0);
+}
+
+TEST_F(NodeLeaseTest, ASaveThatChangesNoAnswerMarksNone) {
+  LoseLeaderWhileSaving([](Catalog& save) { save.keep_versions = 9; });
+  EXPECT_EQ(CountUnmarked(), 3);
+}
+
+TEST_F(NodeLeaseTest, EmptyDisksAtTheWitnessesAddressesGiveNoLease) {
+  for (const size_t node : {1, 2}) WipeAndStart(node);
+  simulator_.RunFor(kAmpleTime);
+  ASSERT_EQ(nodes_[2]->agent().catalog().stamp, catalog().stamp);
+  EXPECT_EQ(CountUnmarked(), 0);
+}
+
+TEST_F(NodeLeaseTest, NodesThatALeaderRefusesServeOnlyWithAMark) {
+  answer_ = {.refusal = {kOtherCluster, "another cluster"}};
+  Lead();
+  EXPECT_EQ(CountUnmarked(), 0);
+  EXPECT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
+}
+
+TEST_F(NodeLeaseTest, NodesThatWereLeftOutOfARestoreGiveWayToIt) {
+  const ClusterId heir{.founding = {2, 2}, .ancestors = {catalog().stamp.cluster}};
+  for (const auto& node : nodes_) node->MeetOtherCluster("host-a", heir);
+  simulator_.RunFor(kNodeLease);
+  EXPECT_EQ(CountUnmarked(), 0);
+  EXPECT_TRUE(Call(2, kGetView, Encode(GetViewRequest())).ok());
+  nodes_[2]->MeetOtherCluster("nobody", heir);
+  simulator_.RunFor(kNodeLease);
+  EXPECT_FALSE(Call(2, kGetView, Encode(GetViewRequest())).ok());
+  Lead();
+  LoseLeader();
+  EXPECT_EQ(CountUnmarked(), 3);
+}
+
+TEST_F(NodeLeaseTest, ANodeIsNotASeedThatAgreesWithItself) {
+  for (const size_t node : {0, 1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  network_.Listen("host-a", life_, [this](uint16_t type, const Bytes& request, const ReplyTask& reply) {
+    network_.Call(life_, "host-c", type, request, kAmpleTime, reply);
+  });
+  answer_ = {.refusal = {kOtherCluster, "another cluster"}};
+  nodes_[2]->Start();
+  Lead();
+  EXPECT_FALSE(Call(2, kGetView, Encode(GetViewRequest())).ok());
+}
+
+TEST_F(NodeLeaseTest, ALeaseEndsThoughTheAgentIsStalled) {
+  nodes_[0]->life().paused_until = simulator_.now() + kAmpleTime;
+  simulator_.RunFor(kNodeLease);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+}
+
+TEST_F(NodeLeaseTest, ALeaseEndsWhileTheMachineIsSuspended) {
+  Lead();
+  network_.Cut("a", "*");
+  network_.Cut("*", "a");
+  nodes_[0]->AddSuspension(kNodeLease);
+  simulator_.RunFor(1s);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+}
+
+TEST_F(NodeLeaseTest, ALeadersWordCountsOnlyWithItsCatalog) {
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  Lead();
+  ASSERT_EQ(CountUnmarked(), 1);
+  answer_.catalog = Encode(std::string("damaged"));
+  Lead();
+  EXPECT_EQ(CountUnmarked(), 0);
+}
+
+TEST_F(NodeLeaseTest, ACommandIsStoredAtOnce) {
+  catalog().caller_limits["barred"] = 0;
+  ++catalog().command_count;
+  TellAll();
+  const CatalogKeeper& catalogs = nodes_[0]->catalogs();
+  EXPECT_TRUE(catalogs.writing() || catalogs.stored().caller_limits.contains("barred"));
+}
+
+TEST_F(NodeLeaseTest, ANodeWithALeaderTakesNoOtherLeadersCatalogFromACaller) {
+  Lead();
+  Catalog copy = Rehearsed();
+  copy.witnesses = {{"c", {9, 9}}};
+  EXPECT_FALSE(TakesFromCaller(copy));
+}
+
+TEST_F(NodeLeaseTest, NorDoesOneThatHearsTheSameDiskElsewhere) {
+  EXPECT_FALSE(TakesFromCaller(Rehearsed()));
+  nodes_[2]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_TRUE(TakesFromCaller(Rehearsed())) << "c has moved, and the loss of a and b was accepted";
+}
+
+}  // namespace
+}  // namespace sheaf::sim
