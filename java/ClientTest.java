@@ -260,11 +260,14 @@ public class ClientTest {
     for (Runnable pass : List.<Runnable>of(() -> client.lookup(one(), room()), () -> client.table("plain"))) {
       CompletableFuture<Void> release = holdFutures(client);
       CompletableFuture<Result> passed = client.lookupAsync(one(), room());
+      client.lookup(one(), room());
+      CompletableFuture<Result> behind = client.lookupAsync(one(), room());
       long before = client.lookup(one(), room()).version();
       shell("PUBLISH_FOUR_VERSIONS");
       pass.run();
       release.complete(null);
       equal(passed.join().version(), before + 4);
+      equal(behind.join().version(), before + 4);
       equal(passed.join().rows(0).getFloat(), 7f);
     }
   }

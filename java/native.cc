@@ -95,6 +95,7 @@ class Mailbox {
   void Post(Letter& letter) {
     {
       const std::lock_guard lock(mutex_);
+      letter.next = nullptr;  // A repeated lookup's has been here before.
       (first_ == nullptr ? first_ : last_->next) = &letter;
       last_ = &letter;
     }
