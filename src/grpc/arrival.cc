@@ -1,6 +1,5 @@
 #include "grpc/arrival.h"
 
-#include "base/log.h"
 #include "base/out_of_memory.h"
 
 namespace sheaf {
@@ -10,10 +9,12 @@ constexpr Duration kHandshakeTimeout = 30s;
 
 }  // namespace
 
-Result<std::weak_ptr<GrpcArrival>> GrpcArrival::Accept(EventLoop& loop, Fd socket, const Security& security,
+Result<std::weak_ptr<GrpcArrival>> GrpcArrival::Accept(EventLoop& loop, Fd socket, const GrpcSetting& setting,
                                                        OnOpen on_open) {
-  SHEAF_ASSIGN(GrpcPipe pipe, GrpcPipe::Accept(std::move(socket), security));
-  const std::shared_ptr<GrpcArrival> arrival(new GrpcArrival(loop, std::move(pipe), std::move(on_open)));
+  SHEAF_ASSIGN(GrpcPipe pipe, GrpcPipe::Accept(std::move(socket), setting.security));
+  const std::shared_ptr<GrpcArrival> arrival(
+      new GrpcArrival(loop, std::move(pipe), setting, std::move(on_open)));
+  ConnectionQuota::OfProcess().Await(arrival->place_, arrival->pipe_.socket());
   arrival->timer_ = loop.After(kHandshakeTimeout, [weak = std::weak_ptr(arrival)] {
     if (const auto late = weak.lock()) late->Close();
   });
@@ -28,8 +29,7 @@ void GrpcArrival::Close() {
 void GrpcArrival::OnEvents(uint32_t /*events*/) {
   const std::shared_ptr<GrpcArrival> self = shared_from_this();  // the loop may hold the last reference
   const Status advanced = UnlessOutOfMemory([this] { return Advance(); });
-  if (advanced.code() == Code::kPermissionDenied || advanced.code() == Code::kOverloaded)
-    LogWarning("dropped a gRPC caller at ", host_, ": ", advanced);
+  setting_.NoteDropped(/*holder=*/"", host_, advanced);
   if (!advanced.ok()) Close();
 }
 
@@ -50,6 +50,7 @@ Status GrpcArrival::Advance() {
 GrpcPipe GrpcArrival::Leave() {
   loop_.Cancel(timer_);
   loop_.Unwatch(pipe_.socket().get());
+  place_.Release();
   return std::move(pipe_);
 }
 

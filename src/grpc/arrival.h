@@ -5,7 +5,9 @@
 #include <memory>
 #include <string>
 
+#include "grpc/connection.h"
 #include "grpc/pipe.h"
+#include "net/connection_quota.h"
 #include "net/event_loop.h"
 #include "net/socket.h"
 
@@ -17,22 +19,25 @@ class GrpcArrival final : public EventLoop::Watcher, public std::enable_shared_f
  public:
   using OnOpen = std::function<void(GrpcPipe pipe, std::string first_bytes)>;
 
-  static Result<std::weak_ptr<GrpcArrival>> Accept(EventLoop& loop, Fd socket, const Security& security,
+  // `setting` must outlive the loop.
+  static Result<std::weak_ptr<GrpcArrival>> Accept(EventLoop& loop, Fd socket, const GrpcSetting& setting,
                                                    OnOpen on_open);
 
   bool open() const { return !first_bytes_.empty(); }
   void Close();
 
  private:
-  GrpcArrival(EventLoop& loop, GrpcPipe pipe, OnOpen on_open)
-      : loop_(loop), pipe_(std::move(pipe)), on_open_(std::move(on_open)) {}
+  GrpcArrival(EventLoop& loop, GrpcPipe pipe, const GrpcSetting& setting, OnOpen on_open)
+      : loop_(loop), setting_(setting), pipe_(std::move(pipe)), on_open_(std::move(on_open)) {}
 
   void OnEvents(uint32_t events) override;
   Status Advance();
   GrpcPipe Leave();
 
   EventLoop& loop_;
+  const GrpcSetting& setting_;
   GrpcPipe pipe_;
+  ConnectionQuota::Place place_;  // ends before the socket does
   const std::string host_ = PeerHost(pipe_.socket());
   const OnOpen on_open_;
   std::string first_bytes_;

@@ -40,6 +40,8 @@ class GrpcCall {
   // For a reply whose bytes were charged before it was made. The call keeps the charge until they have left.
   void Send(std::vector<Bytes> framed_message, std::shared_ptr<Holdings::Charge> charge) const;
   void Finish(const Status& status) const;
+  // Runs `send` when the order allows. The call must be open.
+  void InTurn(const std::string& model, uint64_t version, std::function<void()> send) const;
 
   // Any thread. The connection's holdings.
   const std::shared_ptr<Holdings>& holdings() const { return holdings_; }
@@ -69,6 +71,8 @@ struct GrpcMethod {
   bool takes_many = false;
   // Whether its answers go through the connection's ReplyOrder.
   bool is_ordered = false;
+  // May refuse a call by its headers. May be null.
+  std::function<Status(const GrpcCall& call)> screen;
   // Hears of a call that is refused before `serve`. May be null.
   std::function<void(const GrpcCall& call, const Status& why)> on_refusal;
 };

@@ -20,12 +20,15 @@ constexpr Duration kStallCheckPeriod = 250ms;
 constexpr int kPingsThatShowUnread = 3;
 constexpr size_t kMaxQueuedFrames = size_t{16} * GrpcConnection::kMaxCalls;
 constexpr size_t kBytesPerWrite = size_t{256} << 10;
+constexpr size_t kUnpackedBytesPerTurn = size_t{256} << 10;
+constexpr Duration kReviewPeriod = 2s;
 // Bytes are consumed as they come, so these bound nothing. They only keep a long link full.
 constexpr uint32_t kStreamWindowBytes = 4 << 20;
 constexpr int32_t kConnectionWindowBytes = 16 << 20;
 
 // A caller that answers this ping has read the notice before it.
 constexpr std::array<uint8_t, 8> kNoticePing = {'g', 'o', ' ', 'a', 'w', 'a', 'y'};
+constexpr std::array<uint8_t, 8> kReceiptPing = {'r', 'e', 'c', 'e', 'i', 'p', 't', '?'};
 constexpr Duration kLongestDelivery = 1s;
 
 // If nghttp2 knew of a limit of no calls, it would refuse those that cross it on the wire. So it is given an
@@ -76,6 +79,14 @@ std::string_view TextOf(const uint8_t* data, size_t size) {
 
 }  // namespace
 
+void GrpcSetting::NoteDropped(const std::string& holder, const std::string& host, const Status& why) const {
+  if (why.code() != Code::kPermissionDenied && why.code() != Code::kOverloaded) return;
+  std::ignore = RunsWithinMemory([&] {
+    LogWarning("dropped a gRPC caller at ", host, ": ", why);
+    callers->NoteRefusedConnection({.name = holder, .host = host, .release = "grpc"}, why);
+  });
+}
+
 struct GrpcConnection::Callbacks {
   // No exception may pass through nghttp2.
   template <class Work>
@@ -115,6 +126,10 @@ struct GrpcConnection::Callbacks {
     if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) {
       return Run(user, [&](GrpcConnection& self) {
         if (std::ranges::equal(frame->ping.opaque_data, kNoticePing)) return self.Drain();
+        if (std::ranges::equal(frame->ping.opaque_data, kReceiptPing)) {
+          self.receipt_late_ = {};
+          return self.order_.OnReceipt();
+        }
         self.awaits_pong_ = false;
       });
     }
@@ -132,17 +147,25 @@ struct GrpcConnection::Callbacks {
 
   static int OnData(nghttp2_session* /*session*/, uint8_t /*flags*/, int32_t id, const uint8_t* data,
                     size_t size, void* user) {
-    return RunFor(user, id, [&](GrpcConnection& self, Stream& stream) {
-      self.last_progress_ = self.loop_.turn_began();
+    const int failure = RunFor(user, id, [&](GrpcConnection& self, Stream& stream) {
+      self.NoteProgress(stream);
       if (const Status read = self.ReadMessages(stream, TextOf(data, size)); !read.ok())
         self.Refuse(stream, read);
     });
+    const bool has_had_its_share =
+        static_cast<GrpcConnection*>(user)->unpacked_ahead_ > kUnpackedBytesPerTurn;
+    return failure == 0 && has_had_its_share ? NGHTTP2_ERR_PAUSE : failure;
   }
 
-  static int OnSent(nghttp2_session* session, const nghttp2_frame* frame, void* /*user*/) {
-    // Only now, since a ping overtakes other frames.
-    if (frame->hd.type == NGHTTP2_GOAWAY && frame->goaway.last_stream_id == INT32_MAX)
-      return nghttp2_submit_ping(session, NGHTTP2_FLAG_NONE, kNoticePing.data());
+  static int OnSent(nghttp2_session* session, const nghttp2_frame* frame, void* user) {
+    // Only now, since settings and pings overtake other frames. Some libraries move a call that waits to
+    // another connection only once its turn has come on this one.
+    if (frame->hd.type == NGHTTP2_GOAWAY && frame->goaway.last_stream_id == INT32_MAX) {
+      const int failure = Run(user, [](GrpcConnection& self) {
+        if (self.paused_) std::ignore = self.SendSettings(/*allows_calls=*/true);
+      });
+      return failure != 0 ? failure : nghttp2_submit_ping(session, NGHTTP2_FLAG_NONE, kNoticePing.data());
+    }
     // A caller that is still sending is told to stop.
     const int32_t id = frame->hd.stream_id;
     if (!IsLast(*frame) || nghttp2_session_get_stream_remote_close(session, id) != 0) return 0;
@@ -161,6 +184,10 @@ struct GrpcConnection::Callbacks {
                              nghttp2_data_source* /*source*/, void* user) {
     ssize_t result = NGHTTP2_ERR_CALLBACK_FAILURE;
     RunFor(user, id, [&](GrpcConnection& self, Stream& stream) {
+      if (stream.reset) {  // What is left of its reply is gone, so it must not end well.
+        result = NGHTTP2_ERR_DEFERRED;
+        return;
+      }
       size_t size = 0;
       while (size < room && !stream.replies.empty()) {
         std::vector<Bytes>& pieces = stream.replies.front().pieces;
@@ -171,7 +198,7 @@ struct GrpcConnection::Callbacks {
         next = next.Slice(taken, next.size() - taken);
         if (next.empty()) pieces.pop_back();
         if (pieces.empty()) stream.replies.pop_front();
-        self.last_progress_ = self.loop_.turn_began();
+        self.NoteProgress(stream);
         stream.pings_since_sent = 0;
       }
       if (stream.finished && stream.replies.empty()) {
@@ -192,6 +219,8 @@ struct GrpcConnection::Callbacks {
     nghttp2_option_set_stream_reset_rate_limit(options, UINT32_MAX, UINT32_MAX);
     // gRPC's libraries send metadata with a space at either end.
     nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(options, 1);
+    // Otherwise it keeps as many as may be open, for its tree of priorities.
+    nghttp2_option_set_no_closed_streams(options, 1);
     nghttp2_session_callbacks* table = nullptr;
     SHEAF_TRY(Checked(nghttp2_session_callbacks_new(&table)));
     nghttp2_session_callbacks_set_on_begin_headers_callback(table, OnBeginHeaders);
@@ -257,6 +286,7 @@ void GrpcConnection::Close() {
   const std::shared_ptr<GrpcConnection> self = shared_from_this();  // the loop may hold the last reference
   loop_.Cancel(timer_);
   loop_.Cancel(pause_timer_);
+  loop_.Cancel(review_timer_);
   loop_.Unwatch(pipe_.socket().get());
   place_.Release();
   pipe_.Close();
@@ -267,14 +297,29 @@ void GrpcConnection::Close() {
 // The socket
 
 void GrpcConnection::OnEvents(uint32_t events) {
-  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0) return Transmit();
-  OnReceived(UnlessOutOfMemory([&] { return pipe_.Receive(std::bind_front(&GrpcConnection::Take, this)); }));
+  if ((events & (EPOLLIN | EPOLLERR | EPOLLHUP)) == 0 && !waiting_input_) return Transmit();
+  OnReceived(UnlessOutOfMemory([&] { return ReadSome(); }));
+}
+
+Status GrpcConnection::ReadSome() {
+  unpacked_ahead_ -= std::min(unpacked_ahead_, kUnpackedBytesPerTurn);
+  if (!waiting_input_) return pipe_.Receive(std::bind_front(&GrpcConnection::Take, this));
+  if (unpacked_ahead_ > 0) return {};
+  const std::string input = *std::exchange(waiting_input_, std::nullopt);
+  waiting_.Force(0);
+  return Take(input);
+}
+
+void GrpcConnection::NoteProgress(Stream& stream) {
+  last_progress_ = loop_.turn_began();
+  stream.stalled = {};
+  if (!pipe_.has_unsent()) stalled_ = {};  // Requests do not make up for a socket that is not read.
 }
 
 void GrpcConnection::OnReceived(const Status& received) {
-  if (received.code() == Code::kPermissionDenied || received.code() == Code::kOverloaded)
-    LogWarning("dropped a gRPC caller at ", host_, ": ", received);
-  received.ok() ? Transmit() : Close();
+  if (received.ok()) return Transmit();
+  setting_.NoteDropped(gate_.holder(), host_, received);
+  Close();
 }
 
 Status GrpcConnection::Take(std::string_view bytes) {
@@ -282,14 +327,22 @@ Status GrpcConnection::Take(std::string_view bytes) {
   // Refusals of calls beyond the limit are charged to nobody.
   if (nghttp2_session_get_outbound_queue_size(session_) > kMaxQueuedFrames)
     return Error(Code::kOverloaded, "the caller reads nothing");
-  return Checked(
-      nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size()));
+  if (!waiting_input_) {
+    const ssize_t taken =
+        nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+    SHEAF_TRY(Checked(taken));
+    if (unpacked_ahead_ <= kUnpackedBytesPerTurn) return {};
+    bytes.remove_prefix(taken);
+    waiting_input_.emplace();
+  }
+  waiting_.Force(waiting_input_->append(bytes).size());
+  return {};
 }
 
 Status GrpcConnection::StartSession() {
-  const std::optional<Grant> peer = pipe_.peer();
-  SHEAF_TRY(ConnectionQuota::OfProcess().Admit(place_, pipe_.socket(), peer ? peer->holder : "", host_));
-  gate_.SetCertificate(pipe_.PeerCertificate(), peer);
+  gate_.SetCertificate(pipe_.PeerCertificate(), pipe_.peer());
+  SHEAF_TRY(ConnectionQuota::OfProcess().Admit(place_, pipe_.socket(), gate_.holder(), host_));
+  if (setting_.security.keys()) ReviewLater();
   SHEAF_TRY(Callbacks::NewSession(*this));
   SHEAF_TRY(SendSettings(/*allows_calls=*/true));
   return Checked(
@@ -311,7 +364,7 @@ void GrpcConnection::Transmit() {
   if (!UnlessOutOfMemory([&] { return WriteSome(); }).ok()) return Close();
   const bool has_more = pipe_.has_unsent() || nghttp2_session_want_write(session_) != 0;
   if (!has_more && nghttp2_session_want_read(session_) == 0) Linger();
-  const uint32_t wanted = has_more ? EPOLLIN | EPOLLOUT : EPOLLIN;
+  const uint32_t wanted = has_more || waiting_input_ ? EPOLLIN | EPOLLOUT : EPOLLIN;
   if (std::exchange(events_, wanted) != wanted) loop_.ChangeEvents(pipe_.socket().get(), wanted, *this);
 }
 
@@ -319,6 +372,7 @@ void GrpcConnection::Transmit() {
 // a reset, which discards them.
 void GrpcConnection::Linger() {
   lingering_ = true;
+  waiting_input_.reset();
   shutdown(pipe_.socket().get(), SHUT_WR);
   loop_.Cancel(timer_);
   timer_ = loop_.After(kLongestStall, [this] { Close(); });
@@ -348,9 +402,11 @@ Status GrpcConnection::WriteSome() {
     output += frame == kEmptySettings ? kSettingsOfNoCalls : frame;
   }
   if (!output.empty()) SHEAF_TRY(pipe_.Write(output));
+  if (order_.TakeReceiptRequest())
+    SHEAF_TRY(Checked(nghttp2_submit_ping(session_, NGHTTP2_FLAG_NONE, kReceiptPing.data())));
   unsent_.Force(pipe_.has_unsent() ? kBytesPerWrite : 0);
   if (!watches_for_stall_ && AwaitsCaller()) {
-    last_progress_ = Now();
+    stalled_ = {};
     WatchForStall();
   }
   return {};
@@ -382,30 +438,61 @@ void GrpcConnection::ResetUnreadHoldUps() {
     Stream* stream = Find(id);
     if (stream == nullptr || stream->pings_since_sent < kPingsThatShowUnread || !OnlyItsWindowIsShut(id))
       continue;
-    if (!std::exchange(stream->reset, true))
-      nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, id, NGHTTP2_ENHANCE_YOUR_CALM);
+    Reset(*stream, NGHTTP2_ENHANCE_YOUR_CALM);
   }
 }
 
 bool GrpcConnection::AwaitsCaller() const {
-  return pipe_.has_unsent() || std::ranges::any_of(streams_, [](const auto& entry) {
-           const Stream& stream = entry.second;
-           return !stream.replies.empty() || (stream.reader && stream.reader->buffered() > 0);
-         });
+  return pipe_.has_unsent() || order_.AwaitsReceipt() ||
+         std::ranges::any_of(streams_, [](const auto& entry) { return entry.second.awaits_caller(); });
 }
 
 void GrpcConnection::WatchForStall() {
   watches_for_stall_ = true;
-  timer_ = loop_.After(kStallCheckPeriod, [this] {
-    watches_for_stall_ = false;
-    if (!AwaitsCaller()) return;
-    PingBehindShutWindows();
-    TransmitSoon();
-    const Duration patience = setting_.budget->used_up() ? kLongestStallInShortage : kLongestStall;
-    if (loop_.turn_began() - last_progress_ < patience) return WatchForStall();
+  timer_ = loop_.After(kStallCheckPeriod, [this] { CheckForStall(); });
+}
+
+// It counts checks and not time, so a pause of the router's own is held against nobody.
+void GrpcConnection::CheckForStall() {
+  watches_for_stall_ = false;
+  receipt_late_ = order_.AwaitsReceipt() ? receipt_late_ + kStallCheckPeriod : Duration();
+  if (!AwaitsCaller()) return;
+  const Duration patience = setting_.budget->used_up() ? kLongestStallInShortage : kLongestStall;
+  stalled_ += kStallCheckPeriod;
+  if (std::max(stalled_, receipt_late_) > patience) {
     LogWarning("dropped a gRPC caller at ", host_, ", which stalled in the middle of a call");
-    Close();
+    return Close();
+  }
+  for (auto& [id, stream] : streams_) {
+    stream.stalled = stream.awaits_caller() ? stream.stalled + kStallCheckPeriod : Duration();
+    if (stream.stalled > patience) Reset(stream, NGHTTP2_ENHANCE_YOUR_CALM);
+  }
+  PingBehindShutWindows();
+  TransmitSoon();
+  WatchForStall();
+}
+
+// The certificate
+
+void GrpcConnection::ReviewLater() {
+  review_timer_ = loop_.After(kReviewPeriod, [this] {
+    if (!RunsWithinMemory([this] { Review(); })) Close();
   });
+}
+
+// Lookups that were admitted in time may end, since their caller may be the rightful holder of a renewal. The
+// connection stays, so that the next call hears why it is refused.
+void GrpcConnection::Review() {
+  Grant grant;
+  const Status admitted = streams_.empty() ? Status() : gate_.Admit(kAnyRight, grant);
+  ReviewLater();
+  refused_for_ = admitted.ok() ? Duration() : refused_for_ + kReviewPeriod;
+  if (refused_for_ <= GrpcCall::kLongestDeadline) return;
+  for (auto& [id, stream] : streams_) {
+    stream.replies.empty() ? Finish(stream, GrpcCode::kUnavailable, admitted.message())
+                           : Reset(stream, NGHTTP2_CANCEL);
+  }
+  TransmitSoon();
 }
 
 // Dialling again
@@ -471,6 +558,9 @@ void GrpcConnection::OnHeaders(Stream& stream) {
   if (gate_.is_expiring()) GiveNotice();
   PauseIfDue();
   if (!admitted.ok()) return Refuse(stream, admitted);
+  if (const Status screened = stream.method->screen ? stream.method->screen(stream.call) : Status();
+      !screened.ok())
+    return Refuse(stream, screened);
   const auto hold = [&stream](size_t bytes) { return stream.received.Set(Holdings::kUpkeepBytes + bytes); };
   if (const Status held = hold(0); !held.ok()) return Refuse(stream, held);
   stream.reader.emplace(stream.method->max_request_bytes, hold);
@@ -483,17 +573,40 @@ Status GrpcConnection::ReadMessages(Stream& stream, std::string_view bytes) {
       Refuse(stream, *refusal);
       break;
     }
-    SHEAF_ASSIGN(const std::optional<std::string> message, stream.reader->Read(bytes));
+    Result<std::optional<std::string>> read = stream.reader->Read(bytes);
+    unpacked_ahead_ += stream.reader->TakeUnpackedBytes();
+    SHEAF_ASSIGN(const std::optional<std::string> message, std::move(read));
     if (!message) break;
-    stream.has_message = true;
     if (!stream.method->takes_many) stream.reader.reset();
-    const Status served = UnlessOutOfMemory([&] { return stream.method->serve(stream.call, *message); });
-    if (!served.ok()) Finish(stream, GrpcCodeOf(served.code()), served.message());
+    Serve(stream, *message);
+    stream.has_message = true;
     stream.received.Force(Holdings::kUpkeepBytes);
   }
   if (stream.has_message && !bytes.empty())
     Finish(stream, GrpcCode::kUnimplemented, "this method takes one message");
   return {};
+}
+
+// The message may have come long after the headers.
+void GrpcConnection::Serve(Stream& stream, const std::string& message) {
+  const Status admitted = gate_.Admit(stream.method->rights, stream.call.caller_.grant);
+  if (gate_.is_disowned() && !stream.has_message) {
+    Drain();
+    return Reset(stream, NGHTTP2_REFUSED_STREAM);  // so that the caller's library repeats it
+  }
+  if (!admitted.ok()) return Refuse(stream, admitted);
+  const Status served = UnlessOutOfMemory([&] { return stream.method->serve(stream.call, message); });
+  if (!served.ok()) Finish(stream, GrpcCodeOf(served.code()), served.message());
+}
+
+// What it holds goes at once, since the frame may never get out.
+void GrpcConnection::Reset(Stream& stream, uint32_t http2_error) {
+  if (std::exchange(stream.reset, true)) return;
+  stream.finished = true;
+  stream.replies.clear();
+  stream.reader.reset();
+  stream.received.Force(0);
+  nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, stream.call.id(), http2_error);
 }
 
 void GrpcConnection::OnLastByte(Stream& stream) {
@@ -571,6 +684,12 @@ void GrpcCall::Finish(const Status& status) const {
   if (stream == nullptr) return;
   connection->Finish(*stream, GrpcCodeOf(status.code()), status.message());
   connection->TransmitSoon();
+}
+
+void GrpcCall::InTurn(const std::string& model, uint64_t version, std::function<void()> send) const {
+  const std::shared_ptr<GrpcConnection> connection(connection_);
+  connection->order_.Add(model, version, id_, std::move(send));
+  connection->TransmitSoon();  // It may have to ask for a receipt.
 }
 
 void GrpcCall::Post(EventLoop::Task task) const {

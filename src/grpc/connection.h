@@ -1,8 +1,9 @@
 // One gRPC caller's connection. nghttp2 speaks HTTP/2, and this turns its streams into calls.
 //
-// A call is judged by its headers, before any of its request is kept, and each byte of a request or a reply
-// is charged to the connection's holdings. A caller that stops reading or sending in the middle of a call
-// loses the connection, and so everything that it held.
+// A call is judged by its headers, before any of its request is kept, and again before each of its messages
+// is served. The certificate is also judged every few seconds. Each byte of a request or a reply is charged
+// to the connection's holdings. A call that the caller stops reading or sending is reset, and loses all that
+// it held. If nothing else moves either, the connection ends.
 #pragma once
 
 #include <list>
@@ -14,6 +15,7 @@
 #include "grpc/gate.h"
 #include "grpc/pipe.h"
 #include "grpc/request_headers.h"
+#include "net/callers.h"
 #include "net/connection_quota.h"
 
 struct nghttp2_session;
@@ -35,7 +37,11 @@ struct GrpcRedial {
 
 // What a server's connections share.
 struct GrpcSetting {
+  // Logs and counts it, if the connection ends because the server refuses it.
+  void NoteDropped(const std::string& holder, const std::string& host, const Status& why) const;
+
   Security security;
+  std::shared_ptr<Callers> callers;
   GrpcMethods methods;
   std::shared_ptr<MemoryBudget> budget;
   MemoryPart connection_memory;
@@ -76,6 +82,8 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   struct Stream {
     explicit Stream(const std::shared_ptr<Holdings>& holdings) : received(holdings) {}
 
+    bool awaits_caller() const { return !replies.empty() || (reader && reader->buffered() > 0); }
+
     GrpcCall call;
     RequestHeaders headers;
     const GrpcMethod* method = nullptr;
@@ -86,6 +94,7 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
     bool has_message = false;
     bool finished = false;
     bool reset = false;
+    Duration stalled{};        // by the checks since its last bytes
     int pings_since_sent = 0;  // since its last bytes, and with its window shut
     GrpcCode code = GrpcCode::kOk;
     std::string error;
@@ -95,7 +104,9 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
 
   void OnEvents(uint32_t events) override;
   void OnReceived(const Status& received);
+  Status ReadSome();
   Status Take(std::string_view bytes);
+  void NoteProgress(Stream& stream);
   Status StartSession();
   Status SendSettings(bool allows_calls);
   void GoAwayAfter(int32_t last_call);
@@ -108,7 +119,11 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   void PingBehindShutWindows();
   void ResetUnreadHoldUps();
   void WatchForStall();
+  void CheckForStall();
   bool AwaitsCaller() const;
+
+  void ReviewLater();
+  void Review();
 
   bool OrderIsDispensable() const;
   void PauseIfDue();
@@ -119,7 +134,9 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   void OnNewStream(int32_t id);
   void OnHeaders(Stream& stream);
   Status ReadMessages(Stream& stream, std::string_view bytes);
+  void Serve(Stream& stream, const std::string& message);
   void OnLastByte(Stream& stream);
+  void Reset(Stream& stream, uint32_t http2_error);
   void Refuse(Stream& stream, const Status& why);
   void Refuse(Stream& stream, const GrpcRefusal& refusal);
   void Send(Stream& stream, std::vector<Bytes> framed_message, std::shared_ptr<Holdings::Charge> charge);
@@ -134,6 +151,10 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   GrpcGate gate_;
   const std::shared_ptr<Holdings> holdings_;
   Holdings::Charge unsent_{holdings_};  // in the pipe
+  // What is unpacked counts as read. While that is ahead of the turns' shares, further input waits.
+  size_t unpacked_ahead_ = 0;
+  std::optional<std::string> waiting_input_;
+  Holdings::Charge waiting_{holdings_};
   nghttp2_session* session_ = nullptr;
   std::map<int32_t, Stream> streams_;
   ReplyOrder order_;
@@ -142,7 +163,11 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   EventLoop::Timer timer_;  // for stalls
   bool awaits_pong_ = false;
   bool watches_for_stall_ = false;
+  Duration stalled_{};  // by the checks since any call's last bytes
+  Duration receipt_late_{};
   Time last_progress_;
+  EventLoop::Timer review_timer_;
+  Duration refused_for_{};  // by the reviews since the certificate last passed
   bool transmits_soon_ = false;
   const Time began_ = Now();
   const Duration redial_delay_;

@@ -17,8 +17,10 @@ class GrpcGate {
   // After the handshake.
   void SetCertificate(std::string pem, std::optional<Grant> as_verified) {
     certificate_ = std::move(pem);
+    holder_ = as_verified ? as_verified->holder : "";
     last_genuine_ = std::move(as_verified);
   }
+  const std::string& holder() const { return holder_; }
   // Fails unless the caller has one of `rights`. It sets `grant` whenever the certificate is genuine.
   Status Admit(Rights rights, Grant& grant);
   // As of the last Admit. The certificate was genuine on this connection, and has been revoked, or its
@@ -30,6 +32,7 @@ class GrpcGate {
  private:
   const Security security_;
   std::string certificate_;
+  std::string holder_;
   // Verifying costs far more than a lookup, so the verdict stands while the keys and the cluster's name do.
   std::shared_ptr<const Keys> judged_by_;
   uint64_t judged_at_change_ = 0;

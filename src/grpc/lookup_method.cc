@@ -24,6 +24,12 @@ Time DueTime(const GrpcCall& call, bool allow_partial) {
   return now + std::min(allow_partial ? left / 100 * kPartialPercent : left, GrpcCall::kLongestDeadline);
 }
 
+Status MadeAnew() {
+  return Error(
+      Code::kVersionUnavailable,
+      "the cluster has been made anew, and its numbers name other versions; start again from min_version 0");
+}
+
 // One call's entry in the account of callers.
 class Tally {
  public:
@@ -33,6 +39,7 @@ class Tally {
   }
 
   Status Admit(size_t ids) { return meter_.Admit(ids, Now()) ? Status() : meter_.OverLimit(); }
+  Status CheckNotBarred() { return meter_.IsBarred() ? Admit(0) : Status(); }
   void End(const Status& status, bool complete) {
     if (!status.ok()) meter_.NoteRefusal(status);
     LookupReport report{.outcomes = std::vector<uint64_t>(kLookupEndNames.size())};
@@ -60,8 +67,8 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
 
   void Start(const std::string& message) {
     const Status admitted = UnlessOutOfMemory([&] { return Admit(message); });
-    if (admitted.ok())
-      security_.identity().NoteSeen({}, lookup_.min_version.value_or(lookup_.exact_version.value_or(0)));
+    if (admitted.ok() && !MeansAnother(Origin()))
+      security_.identity().NoteSeen({}, lookup_.min_version.value_or(0));
     admitted.ok() ? Ask(lookup_.min_version.value_or(0)) : Fail(admitted);
   }
 
@@ -79,6 +86,9 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
     }
     if (lookup_.exact_version == 0)
       return Error(Code::kInvalidArgument, "exact_version is 0, but the first version is 1");
+    if (const Uid origin = Origin();
+        names_version() && !lookup_.cluster.empty() && !origin.empty() && MeansAnother(origin))
+      return MadeAnew();
     due_ = DueTime(call_, lookup_.allow_partial);
     return charge_->Set(lookup_.bytes() + Holdings::kUpkeepBytes);
   }
@@ -125,18 +135,9 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
     if (order == nullptr) return Fail(Error(Code::kCancelled, "the caller had gone"));
     if (Origin() != asked_of_) return Ask(floor_);
     const std::string cluster = asked_of_.ToString();
-    Uid& read = order->OriginRead(lookup_.model);
-    const bool means_another =
-        lookup_.cluster.empty() ? !read.empty() && read != asked_of_ : lookup_.cluster != cluster;
-    const bool names_version = lookup_.exact_version || lookup_.min_version != 0U;
-    if (names_version) order->SetReliesOnOrigin(lookup_.model, lookup_.cluster.empty());
-    if (means_another && names_version) {
-      return Fail(Error(Code::kVersionUnavailable,
-                        "the cluster has been made anew, and its numbers name other "
-                        "versions; start again from min_version 0"));
-    }
-    if (!read.empty() && read != asked_of_) order->ResetFloor(lookup_.model);
-    read = asked_of_;
+    if (names_version()) order->SetReliesOnOrigin(lookup_.model, lookup_.cluster.empty());
+    if (names_version() && MeansAnother(asked_of_)) return Fail(MadeAnew());
+    order->SetOriginRead(lookup_.model, asked_of_);
     if (const uint64_t floor = order->Floor(lookup_.model); lookup_.min_version && answer->version < floor)
       return Ask(floor);
 
@@ -148,11 +149,20 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
       call.Send(reply, charge);
       call.Finish({});
     };
-    lookup_.min_version ? order->Add(lookup_.model, answer->version, call_.id(), send) : send();
+    lookup_.min_version ? call_.InTurn(lookup_.model, answer->version, send) : send();
   }
 
   // A restored cluster goes on with its ancestors' numbers, so to a caller they are all one.
   Uid Origin() const { return security_.identity().origin(); }
+
+  bool names_version() const { return lookup_.exact_version || lookup_.min_version != 0U; }
+  // By the caller's word, or else by what it has read on this connection.
+  bool MeansAnother(const Uid& origin) const {
+    if (!lookup_.cluster.empty()) return lookup_.cluster != origin.ToString();
+    const ReplyOrder* order = call_.order();
+    const Uid read = order != nullptr ? order->OriginRead(lookup_.model) : Uid();
+    return !read.empty() && read != origin;
+  }
 
   void Fail(const Status& why) {
     tally_.End(why, /*complete=*/false);
@@ -175,6 +185,10 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
 
 }  // namespace
 
+Status CheckNotBarred(const std::shared_ptr<Callers>& callers, const GrpcCall& call) {
+  return Tally(callers, call).CheckNotBarred();
+}
+
 GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, const Security& security, RouterLookup lookup) {
   return {.serve =
               [callers, security, lookup = std::move(lookup), work = std::make_shared<MemoryBudget>()](
@@ -185,6 +199,7 @@ GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, const Security& securi
           .rights = kReadRight,
           .max_request_bytes = kMaxRequestBytes,
           .is_ordered = true,
+          .screen = std::bind_front(CheckNotBarred, callers),
           .on_refusal = [callers](const GrpcCall& call,
                                   const Status& why) { Tally(callers, call).End(why, /*complete=*/false); }};
 }

@@ -21,4 +21,7 @@ using RouterLookup = std::function<void(const Request& request, uint64_t exact_v
 // A lookup holds no thread while it waits. The routing threads only copy the rows.
 GrpcMethod LookupMethod(std::shared_ptr<Callers> callers, const Security& security, RouterLookup lookup);
 
+// Fails if the caller's limit is 0.
+Status CheckNotBarred(const std::shared_ptr<Callers>& callers, const GrpcCall& call);
+
 }  // namespace sheaf

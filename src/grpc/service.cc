@@ -1,5 +1,8 @@
 #include "grpc/service.h"
 
+#include <google/protobuf/stubs/logging.h>
+
+#include <algorithm>
 #include <thread>
 
 #include "base/log.h"
@@ -42,10 +45,18 @@ GrpcMethods MethodsOf(const GrpcService::Backend& backend, const Security& secur
   GrpcMethods methods;
   methods["/sheaf.v1.Sheaf/Lookup"] = LookupMethod(backend.callers, security, backend.lookup);
   methods["/sheaf.v1.Sheaf/ListModels"] = {.serve = std::bind_front(ListModels, backend),
-                                           .rights = kReadRight};
+                                           .rights = kReadRight,
+                                           .screen = std::bind_front(CheckNotBarred, backend.callers)};
   AddHealthMethods(methods, "sheaf.v1.Sheaf", backend.ready, stopping);
   AddReflectionMethods(methods);
   return methods;
+}
+
+// A new entry at the end. Those that have expired go before the vector grows.
+template <class T>
+std::weak_ptr<T>& NextOf(std::vector<std::weak_ptr<T>>& all) {
+  if (all.size() == all.capacity()) std::erase_if(all, [](const auto& weak) { return weak.expired(); });
+  return all.emplace_back();
 }
 
 void WaitWhile(Duration patience, const std::function<bool()>& holds) {
@@ -57,6 +68,7 @@ void WaitWhile(Duration patience, const std::function<bool()>& holds) {
 GrpcService::GrpcService(const Security& security, const Backend& backend, const GrpcLimits& limits)
     : limits_(limits),
       setting_{security,
+               backend.callers,
                MethodsOf(backend, security, stopping_),
                std::make_shared<MemoryBudget>(limits.memory.total),
                limits.memory.connection,
@@ -66,6 +78,8 @@ GrpcService::GrpcService(const Security& security, const Backend& backend, const
 Result<std::unique_ptr<GrpcService>> GrpcService::Start(const std::string& address, const Security& security,
                                                         int threads, const Backend& backend,
                                                         const GrpcLimits& limits) {
+  // Protobuf would write to standard error, which may block, about each request that it cannot parse.
+  static const google::protobuf::LogSilencer kSilencer;
   std::unique_ptr<GrpcService> service(new GrpcService(security, backend, limits));
   while (std::ssize(service->workers_) < threads) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start("grpc"));
@@ -92,11 +106,12 @@ GrpcService::~GrpcService() {
 }
 
 void GrpcService::OnAccept(Fd socket) {
-  const auto arrival = UnlessOutOfMemory([&] {
-    return GrpcArrival::Accept(*handshakes_, std::move(socket), setting_.security,
-                               std::bind_front(&GrpcService::OnOpen, this));
+  const Status accepted = UnlessOutOfMemory([&]() -> Status {
+    SHEAF_ASSIGN(NextOf(arrivals_), GrpcArrival::Accept(*handshakes_, std::move(socket), setting_,
+                                                        std::bind_front(&GrpcService::OnOpen, this)));
+    return {};
   });
-  arrival.ok() ? lobby_.Add(*arrival) : LogWarning("cannot accept a gRPC caller: ", arrival.status());
+  if (!accepted.ok()) LogWarning("cannot accept a gRPC caller: ", accepted);
 }
 
 void GrpcService::OnOpen(GrpcPipe pipe, std::string first_bytes) {
@@ -104,10 +119,7 @@ void GrpcService::OnOpen(GrpcPipe pipe, std::string first_bytes) {
   worker.loop->Post([this, &worker, pipe = std::make_shared<GrpcPipe>(std::move(pipe)),
                      first_bytes = std::move(first_bytes)] {
     const Status accepted = UnlessOutOfMemory([&]() -> Status {
-      auto& connections = worker.connections;
-      if (connections.size() == connections.capacity())
-        std::erase_if(connections, [](const auto& weak) { return weak.expired(); });
-      SHEAF_ASSIGN(connections.emplace_back(),
+      SHEAF_ASSIGN(NextOf(worker.connections),
                    GrpcConnection::Start(worker.loop, std::move(*pipe), first_bytes, setting_));
       return {};
     });
@@ -119,7 +131,7 @@ void GrpcService::OnOpen(GrpcPipe pipe, std::string first_bytes) {
 void GrpcService::FinishHandshakes() {
   WaitWhile(limits_.notice, [this] {
     bool any = false;
-    handshakes_->Call([&] { any = lobby_.has_any(); });
+    handshakes_->Call([&] { any = !std::ranges::all_of(arrivals_, &std::weak_ptr<GrpcArrival>::expired); });
     return any;
   });
   handshakes_.reset();

@@ -11,7 +11,6 @@
 #include "grpc/connection.h"
 #include "grpc/lookup_method.h"
 #include "model/view.h"
-#include "net/lobby.h"
 #include "net/socket.h"
 
 namespace sheaf {
@@ -67,8 +66,8 @@ class GrpcService {
   std::atomic<bool> stopping_ = false;
   const GrpcSetting setting_;
   std::vector<Worker> workers_;
-  Lobby<GrpcArrival> lobby_;  // for the handshakes' thread only
-  size_t opened_ = 0;         // likewise
+  std::vector<std::weak_ptr<GrpcArrival>> arrivals_;  // for the handshakes' thread only
+  size_t opened_ = 0;                                 // likewise
   std::unique_ptr<EventLoop> handshakes_;
   std::unique_ptr<Listener> listener_;
 };

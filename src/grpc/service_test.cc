@@ -3,10 +3,13 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <malloc.h>
+#include <zlib.h>
 
 #include <array>
 #include <condition_variable>
 #include <deque>
+#include <set>
 #include <thread>
 
 #include "base/test_memory_limit.h"
@@ -80,6 +83,7 @@ class GrpcServiceTest : public testing::Test {
     uint64_t min_version = 0;
     AnswerCallback done;
     AnswerMemory* memory = nullptr;
+    Time turn;
 
     void Answer(uint64_t version) const { done(FakeAnswer({}, version, ids)); }
   };
@@ -90,7 +94,7 @@ class GrpcServiceTest : public testing::Test {
 
   void Start(const GrpcLimits& limits) {
     service_ = *GrpcService::Start("127.0.0.1:0", security_, 2,
-                                   {.callers = std::make_shared<Callers>(),
+                                   {.callers = callers_,
                                     .lookup = std::bind_front(&GrpcServiceTest::OnLookup, this),
                                     .list = [](Time, const GrpcService::OnListed& done) { done({}, false); },
                                     .ready = [] { return Status(); },
@@ -113,12 +117,18 @@ class GrpcServiceTest : public testing::Test {
     caller.CatchUp();  // so that the next call comes in a later turn
   }
   void Stop() { service_.reset(); }
+  LocalIdentity& identity() const { return security_.identity(); }
+  // The service's thread stands still in its next lookup, until the lock goes.
+  std::unique_lock<std::mutex> HoldLookups() { return std::unique_lock(mutex_); }
+
+  const std::shared_ptr<Callers> callers_ = std::make_shared<Callers>();
 
  private:
   void OnLookup(const Request& request, uint64_t /*exact*/, AnswerCallback done, const std::string& /*model*/,
                 AnswerMemory* memory) {
     const std::lock_guard lock(mutex_);
-    asked_.push_back({request.ids.size(), request.min_version, std::move(done), memory});
+    asked_.push_back({request.ids.size(), request.min_version, std::move(done), memory,
+                      EventLoop::Current()->turn_began()});
     arrived_.notify_one();
   }
 
@@ -411,6 +421,7 @@ TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionGetsNoticeOnlyBehindItsLast
   caller.AwaitGoAways(2);
   EXPECT_EQ(VersionOf(caller.calls[first]), 1U);
   EXPECT_THAT(caller.go_aways, ElementsAre(INT32_MAX, second));
+  EXPECT_NE(caller.allowed_calls(), 0U) << "calls that wait in the caller's HTTP/2 layer would wait for ever";
 }
 
 TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionTakesCallsAgainIfALookupIsSlow) {
@@ -481,6 +492,112 @@ TEST_F(GrpcServiceTest, ALookupMayEndAfterTheServiceHas) {
   Stop();
   late.Answer(1);
   EXPECT_FALSE(caller.Await(id).code);
+}
+
+TEST_F(GrpcServiceTest, AStalledCallIsResetThoughOthersOnItsConnectionGoOn) {
+  TestCaller caller(address());
+  const int32_t half_sent = caller.Start(kLookup, LookupOf(100).substr(0, 50), /*ends=*/false);
+  const int32_t unread = caller.Start(kLookup, LookupOf(5 * kRowsInAMebibyte));
+  Next().Answer(1);
+  for (const Time give_up = Now() + 1min;
+       !caller.calls[half_sent].was_reset || !caller.calls[unread].was_reset;
+       std::this_thread::sleep_for(50ms)) {
+    ASSERT_LT(Now(), give_up);
+    const int32_t other = caller.Start(kListModels, Framed(v1::ListModelsRequest()));
+    ASSERT_TRUE(caller.AwaitBesideUnreadCalls(other).code);
+  }
+  EXPECT_FALSE(caller.calls[unread].code);
+  EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
+}
+
+TEST_F(GrpcServiceTest, ABarredCallerIsRefusedAtItsHeaders) {
+  callers_->SetLimits({{"127.0.0.1", 0}});
+  TestCaller caller(address());
+  for (const char* method : {kLookup, kListModels}) {
+    const int32_t id = caller.Start(method, "", /*ends=*/false);
+    caller.CatchUp();
+    EXPECT_EQ(caller.calls[id].code, GrpcCode::kResourceExhausted) << method;
+  }
+}
+
+TEST_F(GrpcServiceTest, RequestsThatUnpackToMebibytesTakeATurnOfTheLoopEach) {
+  constexpr size_t kCalls = 6;
+  Start({});
+  const std::string plain = LookupOf(200'000).substr(kGrpcPrefixBytes);
+  uLongf size = compressBound(plain.size());
+  std::string packed(kGrpcPrefixBytes + size, 0);
+  ASSERT_EQ(compress(reinterpret_cast<Bytef*>(&packed[kGrpcPrefixBytes]), &size,
+                     reinterpret_cast<const Bytef*>(plain.data()), plain.size()),
+            Z_OK);
+  WriteGrpcPrefix(reinterpret_cast<std::byte*>(packed.data()), size);
+  packed[0] = 1;
+  packed.resize(kGrpcPrefixBytes + size);
+
+  TestCaller caller(address());
+  caller.headers["grpc-encoding"] = "deflate";
+  {
+    const auto hold = HoldLookups();
+    for (size_t call = 0; call < kCalls; ++call) caller.Start(kLookup, packed);
+  }
+  std::set<Time> turns;
+  for (size_t call = 0; call < kCalls; ++call) turns.insert(Next().turn);
+  EXPECT_EQ(turns.size(), kCalls);
+}
+
+TEST_F(GrpcServiceTest, AConnectionKeepsNothingOfItsPastCalls) {
+  TestCaller caller(address());
+  const auto heap_after = [&](int calls) {
+    while (calls-- > 0) caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest())));
+    caller.CatchUp();
+    caller.calls.clear();
+    return mallinfo2().uordblks;
+  };
+  const size_t before = heap_after(10);
+  EXPECT_LT(heap_after(1100), before + (100 << 10));
+}
+
+TEST_F(GrpcServiceTest, ANameThatIsNotUtf8IsRefusedWithoutAWriteToStandardError) {
+  TestCaller caller(address());
+  testing::internal::CaptureStderr();
+  const auto code = caller.Await(caller.Start(kLookup, std::string("\0\0\0\0\3\x2a\1\xe9", 8))).code;
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+  EXPECT_EQ(code, GrpcCode::kInvalidArgument);
+}
+
+TEST_F(GrpcServiceTest, AnotherClustersNumberIsRefusedBeforeItHasAnyEffect) {
+  Refound();
+  TestCaller caller(address());
+  v1::LookupRequest request;
+  request.set_min_version(77);
+  request.set_cluster(Uid::New().ToString());
+  const int32_t id = caller.Start(kLookup, Framed(request));
+  caller.CatchUp();
+  EXPECT_EQ(caller.calls[id].code, GrpcCode::kFailedPrecondition);
+  EXPECT_EQ(identity().highest_named(), 0U);
+}
+
+TEST_F(GrpcServiceTest, OnlyAFloorCountsAsAVersionThatTheCallerHasSeen) {
+  Refound();
+  TestCaller caller(address());
+  v1::LookupRequest mistyped;
+  mistyped.set_exact_version(77);
+  for (const std::string& request : {Framed(mistyped), LookupOf(1, /*min_version=*/5)}) {
+    caller.Start(kLookup, request);
+    Next();
+  }
+  EXPECT_EQ(identity().highest_named(), 5U);
+}
+
+TEST_F(GrpcServiceTest, ANewerAnswerWaitsUntilTheCallerHasAcknowledgedTheOlderOnes) {
+  TestCaller caller(address());
+  const int32_t older = caller.Start(kLookup, LookupOf(0));
+  Next().Answer(1);
+  const int32_t newer = caller.Start(kLookup, LookupOf(0));
+  Next().Answer(2);
+  caller.AwaitPingOr(newer);
+  EXPECT_THAT(caller.ended, ElementsAre(older));
+  caller.CatchUp();
+  EXPECT_EQ(VersionOf(caller.Await(newer)), 2U);
 }
 
 }  // namespace

@@ -118,7 +118,7 @@ Status GrpcMessageReader::TooLarge() const {
   return Error(Code::kTooLarge, "the request is above the limit of ", max_bytes_, " bytes");
 }
 
-Result<std::string> GrpcMessageReader::Unpack(std::string packed) const {
+Result<std::string> GrpcMessageReader::Unpack(std::string packed) {
   constexpr int kEitherWrapper = 32;
   z_stream stream{.next_in = reinterpret_cast<Bytef*>(packed.data()),
                   .avail_in = static_cast<uInt>(packed.size())};
@@ -132,6 +132,7 @@ Result<std::string> GrpcMessageReader::Unpack(std::string packed) const {
     stream.next_out = piece.data();
     stream.avail_out = piece.size();
     outcome = inflate(&stream, Z_NO_FLUSH);
+    unpacked_bytes_ += piece.size() - stream.avail_out;
     if (stream.total_out > max_bytes_) return TooLarge();
     SHEAF_TRY(MakeRoom(message, stream.total_out, max_bytes_, packed.size()));
     message.append(piece.data(), stream.next_out);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/clock.h"
@@ -52,16 +53,19 @@ class GrpcMessageReader {
   // as soon as its size is known. A failure is final.
   Result<std::optional<std::string>> Read(std::string_view& input);
   size_t buffered() const { return prefix_.size() + body_.size(); }
+  // How many it has unpacked since it was last asked, also for a message that it refused.
+  size_t TakeUnpackedBytes() { return std::exchange(unpacked_bytes_, 0); }
 
  private:
   Status MakeRoom(std::string& text, size_t needed, size_t most, size_t beside) const;
   Status TooLarge() const;
-  Result<std::string> Unpack(std::string packed) const;
+  Result<std::string> Unpack(std::string packed);
 
   size_t max_bytes_;
   std::function<Status(size_t)> hold_;
   std::string prefix_;
   std::string body_;
+  size_t unpacked_bytes_ = 0;
 };
 
 }  // namespace sheaf

@@ -81,6 +81,7 @@ Status Connection::Begin(Fd socket) try {
   {
     const std::lock_guard lock(mutex_);
     socket_ = std::move(socket);
+    if (accepted_) ConnectionQuota::OfProcess().Await(place_, socket_);
     taken_at_ = Now();
     keys_ = security_.keys();
     handshaking_ = keys_ != nullptr;
@@ -208,7 +209,8 @@ Status Connection::Receive() try {
     reader_.Received(size);
     return {};
   }
-  if (const int64_t unix_s = time(nullptr); unix_s >= review_unix_s_ && !handshaking_)
+  if (const int64_t unix_s = time(nullptr);
+      (unix_s >= review_unix_s_ || loop_->turn_began() >= review_at_) && !handshaking_)
     SHEAF_TRY(ReviewCertificates(unix_s));
   const Buffer input(open_ ? kTlsReadBytes : kHandshakeReadBytes);
   SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
@@ -252,8 +254,8 @@ Status Connection::ReviewCertificates(int64_t unix_s) {
     return valid;
   }
   Random random(Mix(Now().time_since_epoch().count()));
-  review_unix_s_ = std::min({own.expires_unix_s, peer.expires_unix_s,
-                             unix_s + 1 + static_cast<int64_t>(random.Below(kLongestReviewS))});
+  review_at_ = Now() + std::chrono::seconds(1 + random.Below(kLongestReviewS));
+  review_unix_s_ = std::min(own.expires_unix_s, peer.expires_unix_s);
   if (latest == keys_) return {};
   if (!latest->Trusts(peer_grant_))
     return Error(Code::kUnavailable, "the authority of ", peer_grant_.holder, " is no longer trusted");

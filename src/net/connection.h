@@ -215,7 +215,8 @@ class Connection final : public EventLoop::Watcher,
   std::atomic<size_t> unsent_bytes_ = 0;
   // Every call touches these, so they lie together.
   bool outdated_ = false;
-  int64_t review_unix_s_ = 0;
+  Time review_at_;             // by the steady clock, since the other may be set back
+  int64_t review_unix_s_ = 0;  // or sooner, at a certificate's date
   std::atomic<size_t> borrowed_bytes_ = 0;
   CallerMeter meter_;
 };

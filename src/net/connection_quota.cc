@@ -34,14 +34,34 @@ ConnectionQuota& ConnectionQuota::OfProcess() {
   return *kQuota;
 }
 
+size_t ConnectionQuota::Files(const Means& means) const {
+  return means.open_files - std::min<size_t>(exempt_count_, means.open_files);
+}
+
 // The last quarter is for handshakes, the disk and new peers.
 size_t ConnectionQuota::Total(const Means& means) const {
-  const size_t files = means.open_files - std::min<size_t>(exempt_count_, means.open_files);
-  return std::max<size_t>(std::min<uint64_t>(files / 4 * 3, means.memory_bytes / kBytesPerConnection), 1);
+  return std::max<size_t>(std::min<uint64_t>(Files(means) / 4 * 3, means.memory_bytes / kBytesPerConnection),
+                          1);
+}
+
+void ConnectionQuota::Await(Place& place, const Fd& socket, const Means& means) {
+  SHEAF_CHECK(place.quota_ == nullptr);
+  place.socket_ = socket.get();
+  const std::lock_guard lock(mutex_);
+  place.entry_ = awaited_.insert(awaited_.end(), &place);
+  place.awaited_ = true;
+  place.quota_ = this;
+  DisplaceAwaited(means);
+}
+
+void ConnectionQuota::DisplaceAwaited(const Means& means) {
+  const size_t shared = Files(means) / 8 * 7;
+  const size_t most = std::min(means.open_files / 4, shared - std::min(shared, count_));
+  while (awaited_.size() > std::max<size_t>(most, 1)) Displace(*awaited_.front());
 }
 
 void ConnectionQuota::Exempt(Place& place) {
-  SHEAF_CHECK(place.quota_ == nullptr);
+  place.Release();
   place.quota_ = this;
   place.exempt_ = true;
   ++exempt_count_;
@@ -49,7 +69,7 @@ void ConnectionQuota::Exempt(Place& place) {
 
 Status ConnectionQuota::Admit(Place& place, const Fd& socket, std::string_view name, std::string_view host,
                               const Means& means) {
-  SHEAF_CHECK(place.quota_ == nullptr);
+  place.Release();
   place.caller_ = Cat(name, "@", host);
   place.socket_ = socket.get();
   const std::lock_guard lock(mutex_);
@@ -63,17 +83,26 @@ Status ConnectionQuota::Admit(Place& place, const Fd& socket, std::string_view n
       return Error(Code::kOverloaded, "the server's open files and memory allow no more than its ", count_,
                    " connections of clients, of which ", own, " have this caller's name and host");
     }
-    shutdown(most.front()->socket_, SHUT_RDWR);
-    Remove(*most.front());
+    Displace(*most.front());
   }
   std::list<Place*>& places = by_caller_[place.caller_];
   place.entry_ = places.insert(places.end(), &place);
   place.quota_ = this;
   ++count_;
+  DisplaceAwaited(means);
   return {};
 }
 
+void ConnectionQuota::Displace(Place& place) {
+  shutdown(place.socket_, SHUT_RDWR);
+  Remove(place);
+}
+
 void ConnectionQuota::Remove(Place& place) {
+  if (std::exchange(place.awaited_, false)) {
+    awaited_.erase(*std::exchange(place.entry_, std::nullopt));
+    return;
+  }
   const auto found = by_caller_.find(place.caller_);
   found->second.erase(*std::exchange(place.entry_, std::nullopt));
   if (found->second.empty()) by_caller_.erase(found);

@@ -15,7 +15,10 @@ namespace sheaf {
 
 // Counts clients' open connections by caller, which is a certificate's name on one host. No caller has a
 // limit of its own, since thousands of rankers may share both. Only when the total is reached does the caller
-// with the most give way: it gets no more, and loses its oldest to anyone with fewer. Thread-safe.
+// with the most give way: it gets no more, and loses its oldest to anyone with fewer.
+//
+// Connections that are still shaking hands have what the open ones leave, and the oldest gives way. So all
+// together never take the last eighth of the descriptors, which is the server's own. Thread-safe.
 class ConnectionQuota {
  public:
   // What the process may use.
@@ -42,6 +45,7 @@ class ConnectionQuota {
 
     ConnectionQuota* quota_ = nullptr;
     bool exempt_ = false;
+    bool awaited_ = false;
     std::string caller_;
     int socket_ = -1;
     std::optional<std::list<Place*>::iterator> entry_;  // guarded by the quota's mutex; none once displaced
@@ -50,20 +54,27 @@ class ConnectionQuota {
   // The one for all ports, as they share the descriptors.
   static ConnectionQuota& OfProcess();
 
-  // kOverloaded if there is no room for this caller. A connection that gives way has its socket shut down, so
-  // its owner reads the end of the stream. The quota must outlive the place.
+  // For a connection that was just accepted, until Admit or Exempt. One that gives way has its socket shut
+  // down, so its owner reads the end of the stream. The quota must outlive the place.
+  void Await(Place& place, const Fd& socket, const Means& means = Means::OfProcess());
+  // kOverloaded if there is no room for this caller.
   Status Admit(Place& place, const Fd& socket, std::string_view name, std::string_view host,
                const Means& means = Means::OfProcess());
   // For a connection between servers. It is never refused or displaced, but leaves clients one file less.
   void Exempt(Place& place);
 
  private:
+  size_t Files(const Means& means) const;
   size_t Total(const Means& means) const;
-  void Remove(Place& place);  // needs mutex_
+  // These need mutex_.
+  void DisplaceAwaited(const Means& means);
+  void Displace(Place& place);
+  void Remove(Place& place);
 
   std::atomic<size_t> exempt_count_ = 0;
   std::mutex mutex_;
   std::map<std::string, std::list<Place*>> by_caller_;  // guarded by mutex_; oldest first
+  std::list<Place*> awaited_;                           // guarded by mutex_; oldest first
   size_t count_ = 0;                                    // guarded by mutex_
 };
 

@@ -1,11 +1,15 @@
 #include "net/connection_quota.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <array>
 #include <deque>
 #include <vector>
+
+#include "net/server.h"
 
 namespace sheaf {
 namespace {
@@ -26,12 +30,21 @@ class ConnectionQuotaTest : public testing::Test {
     ConnectionQuota::Place place;
   };
 
+  Link& NewLink() {
+    std::array<int, 2> ends{};
+    SHEAF_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0);
+    return links.emplace_back(Fd(ends[0]), Fd(ends[1]));
+  }
+  Link& Arrive() {
+    Link& link = NewLink();
+    quota.Await(link.place, link.near, means);
+    return link;
+  }
+
   // How many more the caller gets.
   size_t OpenAll(std::string_view name, std::string_view host) {
     for (size_t opened = 0; opened < kPlenty; ++opened) {
-      std::array<int, 2> ends{};
-      SHEAF_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0);
-      Link& link = links.emplace_back(Fd(ends[0]), Fd(ends[1]));
+      Link& link = NewLink();
       if (!quota.Admit(link.place, link.near, name, host, means).ok()) return opened;
     }
     return kPlenty;
@@ -75,6 +88,47 @@ TEST_F(ConnectionQuotaTest, AWholeFleetMayShareOneNameAndAddress) {
   std::vector<ConnectionQuota::Place> fleet(size_t{2500} * 64);
   for (ConnectionQuota::Place& place : fleet)
     ASSERT_TRUE(quota.Admit(place, Fd(), "ranker", "a", means).ok());
+}
+
+TEST_F(ConnectionQuotaTest, TheOldestUnfinishedHandshakesGiveWayAndNoOthers) {
+  constexpr size_t kRoom = 20;
+  means.open_files = 4 * kRoom;
+  for (size_t i = 0; i < (3 * kRoom) - 1; ++i) {
+    Link& link = Arrive();
+    ASSERT_TRUE(i % 2 == 0 || quota.Admit(link.place, link.near, "r", "a", means).ok());
+  }
+  for (size_t i = 0; i < links.size(); ++i) EXPECT_EQ(links[i].is_shut(), i < kRoom && i % 2 == 0) << i;
+}
+
+TEST_F(ConnectionQuotaTest, HandshakesAndOpenConnectionsLeaveAnEighthWhicheverCameFirst) {
+  means.open_files = 80;
+  const auto in_use = [&] { return links.size() - std::ranges::count_if(links, &Link::is_shut); };
+  for (int i = 0; i < 30; ++i) Arrive();
+  EXPECT_EQ(OpenAll("ranker", "a"), 60);
+  links.pop_back();  // which was refused
+  EXPECT_EQ(in_use(), 70);
+  for (int i = 0; i < 30; ++i) Arrive();
+  EXPECT_EQ(in_use(), 70);
+  EXPECT_FALSE(links.back().is_shut());
+}
+
+TEST(ConnectionQuota, AServerHangsUpOnASilentCallerOnceManyMoreHaveCome) {
+  constexpr rlim_t kFiles = 256;
+  constexpr int kPatienceMs = 20'000;  // less than a handshake may take
+  EventLoop loop("server");
+  Server server(loop, Security::Insecure());
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  rlimit usual{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &usual), 0);
+  const rlimit few{kFiles, usual.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &few), 0);
+
+  std::vector<Result<Fd>> callers;
+  while (callers.size() <= kFiles / 4)
+    callers.push_back(StartConnecting(*SocketAddress::Parse(server.address())));
+  pollfd first{.fd = callers.front().ok() ? callers.front()->get() : -1, .events = POLLRDHUP};
+  EXPECT_EQ(poll(&first, 1, kPatienceMs), 1);
+  EXPECT_EQ(setrlimit(RLIMIT_NOFILE, &usual), 0);
 }
 
 }  // namespace

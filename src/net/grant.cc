@@ -80,7 +80,9 @@ Grant Grant::Of(const stack_st_X509* chain) {
   }
   grant.rights = Implied(named, grant.holder);
   if (grant.models.all() && (grant.rights & kAdminRight) == 0) grant.models = {{kDefaultModelName}};
-  if ((grant.rights & (kRouterRight | kControllerRight)) != 0) grant.models = {};
+  if ((grant.rights & (kRouterRight | kControllerRight)) != 0 ||
+      std::ranges::count(grant.models.patterns, "*") > 0)
+    grant.models = {};
   for (int i = 0; i < sk_X509_num(chain); ++i) {
     tm end{};
     ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, i)), &end);  // or else it ended in 1900

@@ -90,23 +90,43 @@ bool MayBeAncestor(X509* authority, const Certificates& all, X509* own) {
          Any(all, lacks_issuer);
 }
 
+bool Proves(X509* issuer, X509* holder) {
+  const bool is_proven = Signed(issuer, holder) && X509_check_ca(issuer) != 0 &&
+                         X509_verify(holder, X509_get0_pubkey(issuer)) == 1;
+  ERR_clear_error();
+  return is_proven;
+}
+
+// Adds to `found` each certificate of `own` on any way from `holder` up to one of `roots`, and returns
+// whether there is a way. None passes a key twice, since two roots may have signed each other.
+bool FindWaysUp(X509* holder, const Certificates& own, const Certificates& roots,
+                std::set<std::string> passed, std::set<X509*>& found) {
+  passed.insert(KeyDigest(holder));
+  const auto is_next = [&](X509* issuer) {
+    return !passed.contains(KeyDigest(issuer)) && Proves(issuer, holder);
+  };
+  bool has_way = Any(roots, is_next);
+  for (int i = 1; i < sk_X509_num(own.get()); ++i) {
+    X509* issuer = sk_X509_value(own.get(), i);
+    if (IsRoot(issuer) || !is_next(issuer) || !FindWaysUp(issuer, own, roots, passed, found)) continue;
+    found.insert(issuer);
+    has_way = true;
+  }
+  return has_way;
+}
+
 // Issuers often deliver only a root as the authority, and bundle the rest of the chain with the certificate.
 // That chain then counts as listed, so its lowest authority is trusted, and none above or beside it.
 void ListOwnIssuers(const Certificates& own, const Certificates& authorities) {
-  const auto at = [&](int i) { return sk_X509_value(own.get(), i); };
-  const auto proves = [](X509* issuer, X509* holder) {
-    const bool is_proven = Signed(issuer, holder) && X509_check_ca(issuer) != 0 &&
-                           X509_verify(holder, X509_get0_pubkey(issuer)) == 1;
-    ERR_clear_error();
-    return is_proven;
-  };
   // A file that names an intermediate has said which it trusts.
   if (Any(authorities, [](X509* listed) { return !IsRoot(listed); })) return;
-  int top = 0;
-  for (; !Any(authorities, [&](X509* root) { return proves(root, at(top)); }); ++top) {
-    if (top + 1 == sk_X509_num(own.get()) || !proves(at(top + 1), at(top))) return;
+  std::set<X509*> found;
+  FindWaysUp(sk_X509_value(own.get(), 0), own, authorities, {}, found);
+  for (int i = 1; i < sk_X509_num(own.get()); ++i) {
+    X509* issuer = sk_X509_value(own.get(), i);
+    if (found.contains(issuer) && X509_add_cert(authorities.get(), issuer, X509_ADD_FLAG_UP_REF) != 1)
+      throw std::bad_alloc();
   }
-  for (; top > 0; --top) X509_add_cert(authorities.get(), at(top), X509_ADD_FLAG_UP_REF);
 }
 
 int64_t UnixSecondsOf(const ASN1_TIME* moment) {
@@ -386,8 +406,8 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
     }
     SHEAF_TRY(verify("ssl_server"));
   }
-  if (Status verified = verify("ssl_client"); !verified.ok() && (role != Role::kClient || renewal))
-    return verified;
+  keys.own_validity = verify("ssl_client");
+  if (role != Role::kClient) SHEAF_TRY(keys.own_validity);
   // A running process must take the list that revokes it, or it would go on serving the others on that list.
   if (keys.ends->Limit(keys.own).is_revoked()) keys.own.expires_unix_s = Grant::kRevoked;
   if (keys.own.is_revoked() && !renewal) return RevokedError(files, keys);
@@ -465,6 +485,7 @@ Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
   Credentials files = files_;
   files.cluster = cluster_name;
   SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));
+  if (current()->own_validity.ok()) SHEAF_TRY(keys.own_validity);
   if (keys.own.is_revoked() && !keys.ends->Limit(current()->own).is_revoked())
     return RevokedError(files, keys);
   Adopt(std::move(keys));

@@ -37,7 +37,7 @@ struct AuthorityEnds {
 
 // The three files, as they were at one time. Immutable.
 struct Keys {
-  // Only for a server, or a `renewal`, must the certificate be one that its peers would accept.
+  // Only a server's certificate must be valid under its own authorities. Only a `renewal` may be revoked.
   static Result<Keys> Load(const Credentials& files, const PemTexts& texts, Role role, bool renewal);
 
   // For a client that is judged again: its certificate, then any intermediates. The grant may have expired.
@@ -47,9 +47,10 @@ struct Keys {
   std::shared_ptr<AuthorityEnds> ends = std::make_shared<AuthorityEnds>();
   std::shared_ptr<ssl_ctx_st> context;  // A handshake with it reads `ends`, so it must hold the keys.
   Grant own;
-  std::set<std::string> authorities;     // as in Grant::authority
-  uint64_t checksum = 0;                 // of the files
-  int64_t reload_unix_s = INT64_MAX;     // when an authority in them begins, or must replace a bundled one
+  Status own_validity;                // under these authorities, among which a client need not list its own
+  std::set<std::string> authorities;  // as in Grant::authority
+  uint64_t checksum = 0;              // of the files
+  int64_t reload_unix_s = INT64_MAX;  // when an authority in them begins, or must replace a bundled one
   int64_t shown_end_unix_s = INT64_MAX;  // of the chain that gRPC callers see, if it ends before `own`
 };
 

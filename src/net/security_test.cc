@@ -10,6 +10,7 @@
 #include <openssl/x509v3.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <thread>
@@ -19,6 +20,19 @@
 #include "net/keyring.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
+
+namespace {
+std::atomic<time_t> wall_clock_step_s = 0;
+}
+
+// In place of the C library's, so that a test can set the wall clock.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" time_t time(time_t* also) noexcept {
+  const time_t now =
+      std::chrono::system_clock::to_time_t(std::chrono::system_clock::now()) + wall_clock_step_s;
+  if (also != nullptr) *also = now;
+  return now;
+}
 
 namespace sheaf {
 namespace {
@@ -700,6 +714,77 @@ TEST_F(SecurityTest, RemovingAnAuthorityEndsItsCallersOpenConnections) {
     EXPECT_TRUE(Ask(reader, *server).ok());
     return Ask(leaked, *server).status().code() == Code::kPermissionDenied;
   });
+}
+
+TEST_F(SecurityTest, AClockThatIsSetBackPutsOffNoReview) {
+  Sign("leaked", "sibling", {"read"});
+  const Credentials files = Of({"node"}, {"ours", "sibling"});
+  const Security node = AsShard(files);
+  const auto server = Serve(node);
+  BlockingRpc leaked(*Security::Load(Of({"leaked"})));
+  ASSERT_TRUE(Ask(leaked, *server).ok());
+
+  wall_clock_step_s = -3600;
+  EXPECT_TRUE(WriteFile(files.ca, *ReadFile(Pem({"ours"}))).ok());
+  RefreshUntil(node, [&] { return Ask(leaked, *server).status().code() == Code::kPermissionDenied; });
+  wall_clock_step_s = 0;
+}
+
+TEST_F(SecurityTest, ARootThatCrossSignedTheBundledChainLetsNobodyIn) {
+  Sign("old-root", "old-root");
+  Renew("root", "crossed", -kDay, kDay, "old-root");
+  Sign("elder", "old-root", {"admin"});
+  for (const Names& chain : {Names{"node", "ours", "crossed"},
+                             {"node", "ours", "root", "crossed"},
+                             {"node", "ours", "sibling", "crossed"}}) {
+    const Security node = AsShard(Of(chain, {"old-root", "root"}));
+    EXPECT_TRUE(Ask(Of({"reader"}), *Serve(node)).ok());
+    EXPECT_FALSE(node.VerifyClient(*ReadFile(Pem({"elder"}))).ok()) << chain[2];
+  }
+}
+
+TEST_F(SecurityTest, RootsThatSignedEachOtherLeaveTheOwnIssuerTrusted) {
+  Sign("old-root", "old-root");
+  Renew("root", "crossed", -kDay, kDay, "old-root");
+  Renew("old-root", "crossed-back", -kDay, kDay, "root");
+  Sign("direct-node", "root", {"node"});
+  Sign("direct-reader", "root", {"read"});
+  Sign("elder", "old-root", {"admin"});
+  const Security node = AsShard(Of({"direct-node", "crossed", "crossed-back"}, {"old-root", "root"}));
+  EXPECT_TRUE(node.VerifyClient(*ReadFile(Pem({"direct-reader"}))).ok());
+  EXPECT_FALSE(node.VerifyClient(*ReadFile(Pem({"elder"}))).ok());
+}
+
+TEST_F(SecurityTest, AClientThatListsOnlyTheServersAuthorityTakesItsRenewal) {
+  Sign("first", "sibling", {"read"});
+  Sign("second", "sibling", {"read"});
+  const Credentials files = Of({"first"}, {"ours"});
+  const Security client = *Security::Load(files);
+  Overwrite(files, Of({"second"}, {"ours"}));
+  RefreshUntil(client, [&] { return client.keys()->own.holder == "second"; });
+}
+
+TEST_F(SecurityTest, AClientThatListsItsOwnAuthorityTakesNoRenewalFromAnother) {
+  Sign("outsider", "sibling", {"read"});
+  const Credentials files = Of({"reader"});
+  const Security client = *Security::Load(files);
+  Overwrite(files, Of({"outsider"}));
+  RefreshUntil(client, [&] { return client.CheckFiles().message().find("not valid") != std::string::npos; });
+  EXPECT_EQ(client.keys()->own.holder, "reader");
+}
+
+TEST_F(SecurityTest, AStarAloneCoversAllModels) {
+  Sign("every", "ours", {"admin", "model:*"});
+  Sign("every-reader", "ours", {"read", "model:*"});
+  Sign("some", "ours", {"admin", "model:a*"});
+  const Security node = AsShard(Of({"node"}));
+  const auto covers_all = [&](const char* name) {
+    return node.VerifyClient(*ReadFile(Pem({name})))->models.all();
+  };
+  EXPECT_TRUE(covers_all("every"));
+  EXPECT_TRUE(covers_all("every-reader"));
+  EXPECT_FALSE(covers_all("some"));
+  EXPECT_FALSE(covers_all("reader"));
 }
 
 }  // namespace

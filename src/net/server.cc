@@ -210,7 +210,6 @@ void Server::OnAccept(Fd socket) {
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));
   if (!accepted.ok()) return LogWarning("dropped a caller: ", accepted.status());
   peer->connection = *accepted;
-  lobby_.Add(peer->connection);
   peers_.push_back(std::move(peer));
 }
 

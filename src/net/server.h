@@ -10,7 +10,6 @@
 #include "base/codec.h"
 #include "net/connection.h"
 #include "net/handshake_pacer.h"
-#include "net/lobby.h"
 
 namespace sheaf {
 
@@ -140,7 +139,6 @@ class Server {
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;
   std::optional<HandshakePacer> pacer_{loop_};  // loop_ only
-  Lobby<Connection> lobby_;                     // loop_ only
 };
 
 }  // namespace sheaf

@@ -23,6 +23,11 @@ constexpr size_t kRecordsPerKey = size_t{1} << 23;
 // OpenSSL reads twice for a record. A key update costs a serving thread three derivations, and thousands of
 // them fit in one read from the socket.
 constexpr size_t kMaxReadsWithoutData = 2 * 32;
+// Those of RFC 8446, without SHA-1.
+constexpr const char* kSignatures =
+    "ECDSA+SHA256:ECDSA+SHA384:ECDSA+SHA512:ed25519:ed448:rsa_pss_pss_sha256:rsa_pss_pss_sha384:"
+    "rsa_pss_pss_sha512:rsa_pss_rsae_sha256:rsa_pss_rsae_sha384:rsa_pss_rsae_sha512:RSA+SHA256:RSA+SHA384:"
+    "RSA+SHA512";
 
 // A system's settings may put P-384 first, which quadruples the cost of a handshake and adds nothing to
 // AES-128 and P-256 certificates. It stays acceptable, for peers that offer it. OpenSSL ignores a list that
@@ -70,9 +75,13 @@ Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
                                        FreeContext);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set1_sigalgs_list(context, kSignatures) != 1 ||
+      SSL_CTX_set1_client_sigalgs_list(context, kSignatures) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1) {
     return Error(Code::kUnavailable, "cannot set TLS up: ", TakeTlsError());
   }
+  SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_2 | SSL_OP_NO_TLSv1_3);
   PreferQuickKeyExchange(context);
   SSL_CTX_set_alpn_select_cb(context, ChooseHttp2, nullptr);
   SSL_CTX_set_num_tickets(context, 0);

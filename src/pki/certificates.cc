@@ -207,6 +207,12 @@ Status Complete(const fs::path& dir, const std::vector<CertificateRequest>& requ
         return Error(Code::kConflict, dir, " holds certificates but not their authority, ca.pem");
       }
     }
+    if (PathExists(authority_files.key)) {
+      return Error(
+          Code::kConflict, authority_files.key,
+          " is an authority's key, and its ca.pem is missing: copy that back from a server's tls_ca, or "
+          "make a new set in another folder");
+    }
     // A name of its own makes another cluster's certificate fail as "unknown CA", not as a bad signature.
     const CertificateRequest request{.name = Cat("Sheaf CA ", Uid::New()), .days = kAuthorityDays};
     SHEAF_ASSIGN(const Identity authority, MakeIdentity(request, nullptr));
@@ -260,6 +266,7 @@ Status MakeClusterCertificates(const fs::path& dir, const std::vector<std::strin
   std::vector<CertificateRequest> requests = ClusterSet(hosts);
   for (CertificateRequest& request : requests) request.cluster = cluster;
   SHEAF_TRY(Complete(dir, requests));
+  SHEAF_TRY(WritePlainAuthority(dir));
   SHEAF_ASSIGN(const std::string named, ClusterOfFolder(dir));
   if (!named.empty()) SHEAF_TRY(WriteFile(dir / kClusterNameFile, named + "\n"));
   return Complete(dir / "etcd", {{.name = "member", .hosts = hosts, .for_server = true}, {"controller"}});

@@ -20,6 +20,7 @@ struct CertificateFiles {
 // Makes `dir` hold a cluster's certificates. Whatever is already there is kept, so it is safe to run again.
 //
 //   ca.{pem,key}                the cluster's authority
+//   grpc-ca.crt                 follows ca.pem, but has no revocation lists
 //   node.{pem,key}              shard nodes: right node
 //   controller.{pem,key}        right controller
 //   router.{pem,key}            right router; valid for loopback and `hosts`

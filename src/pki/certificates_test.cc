@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "base/file.h"
+#include "pki/revoke.h"
 
 namespace sheaf {
 namespace {
@@ -129,6 +130,68 @@ TEST_F(CertificatesTest, BadRequestsAreRefusedByName) {
               HasSubstr("a,DNS:b"));
   EXPECT_EQ(IssueCertificate(dir_, {"ca", {"read"}}).status().code(), Code::kConflict);
   EXPECT_THAT(IssueCertificate(temp_.path(), {"x", {"read"}}).status().message(), HasSubstr("ca.pem"));
+}
+
+TEST_F(CertificatesTest, AnAuthoritysKeyIsNeverOverwritten) {
+  for (const fs::path& folder : {dir_ / "etcd", dir_}) {
+    const std::string key = *ReadFile(folder / "ca.key");
+    for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(folder), {})) {
+      if (file.extension() == ".pem") fs::remove(file);
+    }
+    EXPECT_THAT(MakeClusterCertificates(dir_).message(), HasSubstr(folder / "ca.key"));
+    EXPECT_EQ(*ReadFile(folder / "ca.key"), key);
+  }
+}
+
+// As OpenSSL's own check does, this reads only one of an authority's lists.
+bool IsOnFirstList(const fs::path& ca, const fs::path& certificate) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(ca.c_str(), "r"), BIO_free);
+  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(
+      PEM_read_bio_X509_CRL(file.get(), nullptr, nullptr, nullptr), X509_CRL_free);
+  return list && X509_CRL_get0_by_cert(list.get(), nullptr, Load(certificate).get()) == 1;
+}
+
+TEST_F(CertificatesTest, EveryCertificateInAFileIsRevoked) {
+  const fs::path joined = dir_ / "stolen.txt";
+  ASSERT_TRUE(WriteFile(joined, *ReadFile(dir_ / "reader.pem") + *ReadFile(dir_ / "ca.pem") +
+                                    *ReadFile(dir_ / "admin.pem"))
+                  .ok());
+  ASSERT_TRUE(RevokeCertificates(dir_, {joined}).ok());
+  EXPECT_TRUE(IsOnFirstList(dir_ / "ca.pem", dir_ / "reader.pem"));
+  EXPECT_TRUE(IsOnFirstList(dir_ / "ca.pem", dir_ / "admin.pem"));
+  EXPECT_FALSE(IsOnFirstList(dir_ / "ca.pem", dir_ / "ca.pem"));
+}
+
+TEST_F(CertificatesTest, AFileWithAForeignOrDamagedCertificateRevokesNothing) {
+  const std::string before = *ReadFile(dir_ / "ca.pem");
+  const fs::path joined = dir_ / "stolen.txt";
+  for (const std::string& second :
+       {*ReadFile(dir_ / "etcd/controller.pem"), ReadFile(dir_ / "admin.pem")->substr(0, 300)}) {
+    ASSERT_TRUE(WriteFile(joined, *ReadFile(dir_ / "reader.pem") + second).ok());
+    EXPECT_FALSE(RevokeCertificates(dir_, {joined}).ok());
+    EXPECT_EQ(*ReadFile(dir_ / "ca.pem"), before);
+  }
+}
+
+TEST_F(CertificatesTest, AnAuthorityHasOneListAndOtherAuthoritiesKeepTheirs) {
+  const fs::path other = fs::path(temp_.path()) / "other";
+  ASSERT_TRUE(MakeClusterCertificates(other).ok());
+  ASSERT_TRUE(RevokeCertificates(other, {other / "reader.pem"}).ok());
+  ASSERT_TRUE(RevokeCertificates(dir_, {dir_ / "reader.pem"}).ok());
+  ASSERT_TRUE(RevokeCertificates(dir_, {dir_ / "admin.pem"}).ok());
+  EXPECT_TRUE(IsOnFirstList(dir_ / "ca.pem", dir_ / "reader.pem"));
+  EXPECT_TRUE(IsOnFirstList(dir_ / "ca.pem", dir_ / "admin.pem"));
+
+  ASSERT_TRUE(WriteFile(dir_ / "ca.pem", *ReadFile(dir_ / "ca.pem") + *ReadFile(other / "ca.pem")).ok());
+  ASSERT_TRUE(RevokeCertificates(dir_, {dir_ / "node.pem"}).ok());
+  EXPECT_THAT(*ReadFile(dir_ / "ca.pem"), HasSubstr(*ReadFile(other / "ca.pem")));
+}
+
+TEST_F(CertificatesTest, GrpcCallersGetTheAuthorityWithNoList) {
+  const std::string plain = *ReadFile(dir_ / "ca.pem");
+  ASSERT_TRUE(fs::remove(dir_ / "grpc-ca.crt"));  // as in a folder of an earlier release
+  ASSERT_TRUE(RevokeCertificates(dir_, {dir_ / "reader.pem"}).ok());
+  EXPECT_EQ(*ReadFile(dir_ / "grpc-ca.crt"), plain);
 }
 
 }  // namespace

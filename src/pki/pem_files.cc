@@ -22,12 +22,21 @@ std::string_view Contents(BIO* memory) {
   return {data, static_cast<size_t>(size)};
 }
 
-Result<Certificate> LoadCertificate(const std::string& path) {
+Result<std::vector<Certificate>> LoadCertificates(const std::string& path) {
   SHEAF_ASSIGN(const std::string text, ReadFile(path));
   const Owned<BIO, BIO_free> pem(BIO_new_mem_buf(text.c_str(), -1));
-  Certificate certificate(PEM_read_bio_X509(pem.get(), nullptr, nullptr, nullptr));
-  SHEAF_TRY(Checked(certificate != nullptr, Cat("read ", path)));
-  return certificate;
+  std::vector<Certificate> all;
+  while (Certificate next{PEM_read_bio_X509_AUX(pem.get(), nullptr, nullptr, nullptr)})
+    all.push_back(std::move(next));
+  SHEAF_TRY(Checked(!all.empty() && ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE,
+                    Cat("read ", path)));
+  ERR_clear_error();
+  return all;
+}
+
+Result<Certificate> LoadCertificate(const std::string& path) {
+  SHEAF_ASSIGN(std::vector<Certificate> all, LoadCertificates(path));
+  return std::move(all.front());
 }
 
 Result<Identity> LoadAuthority(const std::filesystem::path& dir) {
@@ -41,6 +50,25 @@ Result<Identity> LoadAuthority(const std::filesystem::path& dir) {
   SHEAF_TRY(Checked(X509_check_private_key(authority.certificate.get(), authority.key.get()) == 1,
                     Cat("sign with ", files.key)));
   return authority;
+}
+
+std::string WithoutLists(std::string_view pem, const std::function<bool(std::string_view)>& takes) {
+  std::string rest;
+  for (size_t begin = 0; (begin = pem.find("-----BEGIN X509 CRL-----")) != std::string_view::npos;) {
+    const size_t end =
+        std::min(pem.find('\n', pem.find("-----END X509 CRL-----", begin)), pem.size() - 1) + 1;
+    rest += pem.substr(0, takes(pem.substr(begin, end - begin)) ? begin : end);
+    pem.remove_prefix(end);
+  }
+  return rest.append(pem);
+}
+
+Status WritePlainAuthority(const std::filesystem::path& dir) {
+  SHEAF_ASSIGN(const std::string trusted, ReadFile(CertificateFilesOf(dir, kAuthorityName).ca));
+  const std::string plain = WithoutLists(trusted, [](std::string_view /*list*/) { return true; });
+  const std::filesystem::path path = dir / "grpc-ca.crt";
+  const Result<std::string> present = ReadFile(path);
+  return present.ok() && *present == plain ? Status() : WriteFile(path, plain);
 }
 
 }  // namespace sheaf

@@ -8,8 +8,9 @@
 
 namespace sheaf {
 
-// Adds a revocation list to `dir`/ca.pem, of the certificates in those files that no list there names yet. It
-// changes nothing unless the authority in `dir` signed them all. Concurrent calls lose none of each other's.
+// Adds every certificate in those files, but for authorities, to the authority's revocation list in
+// `dir`/ca.pem. It changes nothing unless the authority in `dir` signed them all. Concurrent calls lose none
+// of each other's.
 Status RevokeCertificates(const std::filesystem::path& dir, const std::vector<std::string>& files);
 
 }  // namespace sheaf

@@ -123,6 +123,19 @@ def test_a_caller_needs_this_clusters_certificate_and_the_read_right(
     assert failure(cluster.certificate("blind")).startswith("PERMISSION_DENIED")
 
 
+def test_a_caller_that_is_turned_away_shows_among_the_clients(tmp_path: Path, messages: Any) -> None:
+    run(SHEAF, "certs", "--dir", tmp_path / "other")
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        caller = Caller(cluster, messages, (tmp_path / "other/reader.pem", tmp_path / "other/reader.key"))
+
+        def is_shown() -> bool:
+            caller.failure(("t", [1]), min_version=0)
+            return "TLS" in run(SHEAF, "clients", "--cluster", cluster.folder, "--json")
+
+        with caller.channel:
+            wait_until(is_shown)
+
+
 def test_a_certificate_of_the_same_authority_for_another_cluster_is_refused(
     cluster: Cluster, messages: Any, version: int
 ) -> None:
@@ -154,6 +167,21 @@ def test_a_caller_may_speak_tls_1_2(cluster: Cluster) -> None:
         assert stream.selected_alpn_protocol() == "h2"
         stream.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, SETTINGS, 0, 0, 0, 0, 0]))
         assert stream.recv(9)[3] == SETTINGS
+
+
+@pytest.mark.parametrize(
+    "setting", ["MaxProtocol = TLSv1.2", "Protocol = -ALL,TLSv1.1", "SignatureAlgorithms = RSA+SHA256"]
+)
+def test_the_systems_settings_for_openssl_stop_neither_port(tmp_path: Path, setting: str) -> None:
+    file, folder = tmp_path / "openssl.cnf", tmp_path / "cluster"
+    file.write_text(f"openssl_conf = a\n[a]\nssl_conf = b\n[b]\nsystem_default = c\n[c]\n{setting}\n")
+    with running_cluster(folder, "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, {"t": BYTES})
+        limited = ("env", f"OPENSSL_CONF={file}", SHEAF)
+        run(*limited, "lookup", "--cluster", folder, "t=0")
+        run(SHEAF, "cluster", "stop", "--dir", folder, "router-0")
+        run(*limited, "cluster", "start", "--dir", folder, "router-0")
+        test_a_caller_may_speak_tls_1_2(cluster)
 
 
 def test_health_can_be_watched(caller: Caller) -> None:

@@ -1,5 +1,6 @@
 """`sheaf certs --revoke`, on running clusters."""
 
+import queue
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ import pytest
 
 import sheaf
 from tests.interfaces.grpc_caller import Caller, load_messages
-from tests.interfaces.support import DEADLINE_MS, SHEAF, Cluster, run, running_cluster, wait_until
+from tests.interfaces.support import DEADLINE_MS, PATIENCE_S, SHEAF, Cluster, run, running_cluster, wait_until
 from tests.interfaces.test_authorities import append, make_authority
 
 ROWS = {"t": np.ones((2, 4), np.uint8)}
@@ -81,6 +82,26 @@ def test_a_key_that_was_replaced_and_revoked_reads_no_more(tmp_path: Path) -> No
             sheaf.publish(old_file, ROWS)
         assert not is_refused(Caller(cluster, messages, cluster.certificate("admin")))
         assert sheaf.publish(cluster, ROWS) == 2
+
+
+def test_grpc_calls_that_began_before_a_revocation_end_with_it(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        sheaf.publish(cluster, ROWS)
+        messages = load_messages(tmp_path)
+        asker, watcher = (Caller(cluster, messages, cluster.certificate("reader")) for _ in range(2))
+        requests: queue.Queue[bytes | None] = queue.Queue()
+        begun = asker.channel.stream_unary("/sheaf.v1.Sheaf/Lookup").future(iter(requests.get, None))
+        assert not is_refused(asker)  # behind the other call's headers
+        watch = watcher.channel.unary_stream("/grpc.health.v1.Health/Watch")(b"", timeout=PATIENCE_S / 2)
+        next(watch)
+
+        revoke_everywhere(cluster, cluster.certificate("reader")[0])
+        requests.put(asker.request(("t", [1]), min_version=0).SerializeToString())
+        requests.put(None)
+        assert begun.code() == grpc.StatusCode.UNAVAILABLE
+        with pytest.raises(grpc.RpcError) as ended:
+            list(watch)
+        assert ended.value.code() == grpc.StatusCode.UNAVAILABLE
 
 
 def test_a_revoked_server_is_passed_over_and_does_not_start(tmp_path: Path) -> None:

@@ -25,6 +25,7 @@ class TestCaller {
     std::optional<GrpcCode> code;
     std::string error;
     int http_status = 0;
+    bool was_reset = false;
   };
 
   explicit TestCaller(const std::string& address)
@@ -123,6 +124,10 @@ class TestCaller {
     WidenConnection();
     return Await(id);
   }
+  // Reads without sending, so it acknowledges nothing, until the server pings or the call has its outcome.
+  void AwaitPingOr(int32_t id) {
+    for (bool open = true; open && pings_ == 0 && !calls.at(id).code;) open = Receive();
+  }
   // Reads without sending, so the server's windows never open, until the server hangs up.
   void AwaitHangUp() {
     for (bool open = true; open;) open = Receive();
@@ -185,7 +190,9 @@ class TestCaller {
   static int OnFrame(nghttp2_session* /*session*/, const nghttp2_frame* frame, void* user) {
     auto& self = *static_cast<TestCaller*>(user);
     if (frame->hd.type == NGHTTP2_GOAWAY) self.go_aways.push_back(frame->goaway.last_stream_id);
-    if (frame->hd.type == NGHTTP2_PING && (frame->hd.flags & NGHTTP2_FLAG_ACK) != 0) ++self.pongs_;
+    if (frame->hd.type == NGHTTP2_PING)
+      ++((frame->hd.flags & NGHTTP2_FLAG_ACK) != 0 ? self.pongs_ : self.pings_);
+    if (frame->hd.type == NGHTTP2_RST_STREAM) self.calls[frame->hd.stream_id].was_reset = true;
     return 0;
   }
 
@@ -199,6 +206,7 @@ class TestCaller {
   Fd socket_;
   nghttp2_session* session_ = nullptr;
   bool opens_windows_ = true;
+  size_t pings_ = 0;
   size_t pongs_ = 0;
 };
 
