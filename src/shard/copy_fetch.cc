@@ -320,7 +320,8 @@ void CopyFetch::OnChunk(const FetchSchedule::Request& request, Result<ScanChunk>
     pieces_held_ += chunk->batches.size();
     std::ranges::move(chunk->batches, std::back_inserter(arrived_));
   }
-  if (schedule_->IsComplete(request.table) && (request.piece > 0 || !chunk->done)) EndScan(request.table);
+  const bool is_kept = request.piece > 0 || !chunk->done || !scans_[request.table].pieces;
+  if (schedule_->IsComplete(request.table) && is_kept) EndScan(request.table);
   Advance();
 }
 

@@ -64,11 +64,12 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
     for (uint32_t position = 0; position < offer.tables.size(); ++position) {
       const CopyTable& table = offer.tables[position];
       const double share = copy->ShareIn(**base, position);
-      if (share <= Copy::kLeastUsefulShare) continue;
-      similar.push_back(table.name);
+      if (share == 0) continue;
       Nearest& best = nearest[table.name];
       if (share > best.share) best = {.share = share};
       if (share == best.share) best.bases.push_back(version);
+      if (share <= Copy::kLeastUsefulShare) continue;
+      similar.push_back(table.name);
       saved_bytes += share * static_cast<double>(MemoryForRows(table.digest.rows, table.row_bytes));
     }
     if (saved_bytes <= most_saved_bytes) continue;
@@ -76,8 +77,10 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
     offer.base = version;
     offer.similar = std::move(similar);
   }
+  // However few rows a table shares, the caller may have no room to hold them twice.
   for (const auto& [table, best] : nearest) {
-    if (std::ranges::count(best.bases, offer.base) == 0) offer.nearer_bases[table] = best.bases.front();
+    if (std::ranges::count(best.bases, offer.base) == 0 || best.share <= Copy::kLeastUsefulShare)
+      offer.nearer_bases[table] = best.bases.front();
   }
   return offer;
 }

@@ -47,7 +47,7 @@ struct CopyOffer {
   Uid base;                          // of the bases that the peer holds too, the one with most rows in common
   std::vector<std::string> similar;  // tables that are cheaper to send as their differences from the base
   uint32_t lacked_bases = 0;         // how many of the bases the peer does not hold
-  std::map<std::string, Uid> nearer_bases;  // by table, where another base has more of its rows
+  std::map<std::string, Uid> nearer_bases;  // for any other table that shares rows, or where another has more
   SHEAF_FIELDS(tables, base, similar, lacked_bases, nearer_bases)
 };
 

@@ -57,7 +57,10 @@ Duration Upkeep::SomeOf(Duration longest) {
   return std::chrono::duration_cast<Duration>(longest * context_.random.Fraction());
 }
 
-Duration Upkeep::StepPause() const { return yielding_ ? kYieldingStepPause : kStepPause; }
+Duration Upkeep::StepPause() const {
+  const StoreUsage usage = store_.usage();
+  return yielding_ && !usage.sweep_overdue && !usage.damaged ? kYieldingStepPause : kStepPause;
+}
 
 void Upkeep::MaintainAfter(Duration delay) {
   const Time when = context_.host.Now() + delay;

@@ -19,7 +19,7 @@ class Upkeep {
   // A copy was added, deleted or sent to a peer.
   void Poke();
 
-  // While a draft is open, its writers get more of the disk.
+  // While a draft is open, its writers get more of the disk, unless the work is urgent.
   void SetYielding(bool yielding);
 
   // Why a damaged file has not been rewritten, while that fails. Otherwise ok.

@@ -22,22 +22,91 @@ Status Arena::ReserveSlots(size_t count) {
   if (count <= free) return {};
   const size_t more = std::max(count - free, LeastGrowth());
   SHEAF_ASSIGN(PageHeap::Block block, heap_->Allocate(more * stride()));
-  if (extents_.size() + ExtentsFor(block.size() / stride()) > TagMask::kMostExtents) {
+  if (const size_t slots = block.size() / stride();
+      FirstExtentFor(slots) + ExtentsFor(slots) > TagMask::kMostExtents) {
     return Error(Code::kTooLarge, "the table's versions on this node have too many rows together");
   }
   AddSlots(std::move(block), 0);
   return {};
 }
 
+size_t Arena::FirstExtentFor(size_t slots) const {
+  size_t extent = 0;
+  for (const auto& [first, block] : blocks_) {
+    if (extent + ExtentsFor(slots) <= first / kExtentSlots) break;
+    extent = first / kExtentSlots + ExtentsFor(block.slots);
+  }
+  return extent;
+}
+
+void Arena::ListFreshSlots() {
+  for (; fresh_slots_ > 0; --fresh_slots_) GiveSlot(next_fresh_++);
+}
+
 void Arena::AddSlots(PageHeap::Block block, size_t taken) {
-  for (SlotNumber i = 0; i < fresh_slots_; ++i) GiveSlot(next_fresh_ + i);
   const size_t count = block.size() / stride();
+  if (count == 0) return;
+  ListFreshSlots();
+  const size_t extent = FirstExtentFor(count);
   slots_ += count;
-  next_fresh_ = static_cast<SlotNumber>(extents_.size() * kExtentSlots + taken);
+  next_fresh_ = static_cast<SlotNumber>(extent * kExtentSlots + taken);
   fresh_slots_ = count - taken;
+  extents_.resize(std::max(extents_.size(), extent + ExtentsFor(count)), ExtentRef(nullptr));
+  free_counts_.resize(extents_.size());
   for (size_t i = 0; i < ExtentsFor(count); ++i)
-    extents_.emplace_back(block.data() + i * kExtentSlots * stride());
-  blocks_.push_back(std::move(block));
+    extents_[extent + i] = ExtentRef(block.data() + i * kExtentSlots * stride());
+  blocks_[static_cast<SlotNumber>(extent * kExtentSlots)] = {std::move(block), count};
+}
+
+void Arena::GiveSlot(SlotNumber slot) {
+  if (!IsClosed(slot)) {
+    ++free_counts_[slot / kExtentSlots];
+    return free_slots_.push_back(slot);
+  }
+  const SlotNumber first = BlockOf(slot)->first;
+  SlotBlock& block = blocks_.at(first);
+  block.free.push_back(slot);
+  if (block.free.size() < block.slots) return;
+  blocks_.erase(first);
+  --closed_blocks_;
+}
+
+size_t Arena::CloseBlocks(double most_used_share, size_t most_rows) {
+  std::map<SlotNumber, size_t> free;
+  for (uint32_t extent = 0; extent < free_counts_.size(); ++extent) {
+    if (free_counts_[extent] > 0) free[BlockOf(extent * kExtentSlots)->first] += free_counts_[extent];
+  }
+  if (fresh_slots_ > 0) free[BlockOf(next_fresh_)->first] += fresh_slots_;
+  std::multimap<double, SlotNumber> by_used_share;
+  for (const auto& [first, count] : free)
+    by_used_share.emplace(1 - static_cast<double>(count) / static_cast<double>(blocks_.at(first).slots),
+                          first);
+
+  const size_t open_slots = slots_;
+  size_t rows = 0;
+  for (const auto& [share, first] : by_used_share) {
+    SlotBlock& block = blocks_.at(first);
+    const size_t used = block.slots - free[first];
+    if (share > most_used_share || rows + used > most_rows) continue;
+    block.closed = true;
+    ++closed_blocks_;
+    slots_ -= block.slots;
+    rows += used;
+  }
+  if (slots_ == open_slots) return 0;
+  std::ranges::fill(free_counts_, 0);
+  for (const SlotNumber slot : std::exchange(free_slots_, {})) GiveSlot(slot);
+  if (fresh_slots_ > 0 && IsClosed(next_fresh_)) ListFreshSlots();
+  return rows;
+}
+
+void Arena::ReopenBlocks() {
+  for (auto& [first, block] : blocks_) {
+    if (!std::exchange(block.closed, false)) continue;
+    slots_ += block.slots;
+    for (const SlotNumber slot : std::exchange(block.free, {})) GiveSlot(slot);
+  }
+  closed_blocks_ = 0;
 }
 
 SlotNumber Arena::TakeSlot() {
@@ -48,6 +117,7 @@ SlotNumber Arena::TakeSlot() {
   }
   const SlotNumber slot = free_slots_.back();
   free_slots_.pop_back();
+  --free_counts_[slot / kExtentSlots];
   if (free_slots_.size() >= TableView::kLookAhead) {
     PrefetchSlot(Slot(free_slots_[free_slots_.size() - TableView::kLookAhead]), row_bytes_);
   }
@@ -71,6 +141,11 @@ void Arena::GivePage(const Bucket* page) {
   PageHeap::Block block = std::move(pages_.extract(page).mapped());
   const size_t bytes = block.size();
   spare_pages_.emplace(bytes, std::move(block));
+}
+
+bool Arena::IsSparse() const {
+  const size_t free = FreeSlots();
+  return 4 * free > slots_ && free * stride() >= kLeastWorthwhileBytes;
 }
 
 bool Arena::IsMostlyFree() const {

@@ -19,7 +19,8 @@ namespace sheaf {
 inline constexpr size_t kMaxRowsPerTable = size_t{1} << 30;  // On one node.
 
 // Slots and pages that no version needs any more wait here for the next delta, so a steady stream of deltas
-// asks the kernel for nothing. All of it goes back to the heap with the last version.
+// asks the kernel for nothing. Slots go back to the heap a block at a time: a block that is closed hands out
+// no more of them, and goes with the last that is in use.
 //
 // Whoever makes or destroys a version holds mutex(), which guards everything here. Readers never take it.
 class Arena {
@@ -31,9 +32,9 @@ class Arena {
   Status ReserveSlots(size_t count);
   size_t LeastGrowth() const;
   size_t FreeSlots() const { return free_slots_.size() + fresh_slots_; }
-  size_t UsedSlots() const { return slots_ - FreeSlots(); }
+  size_t UsedSlots() const { return slots_ - FreeSlots(); }  // Of the blocks that are not closed.
   SlotNumber TakeSlot();
-  void GiveSlot(SlotNumber slot) { free_slots_.push_back(slot); }
+  void GiveSlot(SlotNumber slot);
 
   // Takes over a block of slots, of which the first `taken` are in use. Those of the first block are numbered
   // from 0.
@@ -51,22 +52,45 @@ class Arena {
   // Whether a copy of the live rows would take much less memory, and the gain is worth having.
   bool IsMostlyFree() const;
 
+  // Whether far more slots are free than a stream of deltas needs.
+  bool IsSparse() const;
+
+  // Closes each block of which at most this share is in use, sparsest first, while their rows are at most
+  // `most_rows` together. Returns how many rows that is.
+  size_t CloseBlocks(double most_used_share, size_t most_rows);
+  void ReopenBlocks();
+  bool IsClosed(SlotNumber slot) const { return closed_blocks_ > 0 && BlockOf(slot)->second.closed; }
+
   std::mutex& mutex() { return mutex_; }
   std::vector<const TableView*>& versions() { return versions_; }
   PageHeap& heap() const { return *heap_; }
   size_t stride() const { return SlotBytes(row_bytes_); }
 
  private:
+  struct SlotBlock {
+    PageHeap::Block memory;
+    size_t slots = 0;
+    bool closed = false;
+    std::vector<SlotNumber> free;  // While it is closed.
+  };
+  using Blocks = std::map<SlotNumber, SlotBlock>;  // By their first slots.
+
+  Blocks::const_iterator BlockOf(SlotNumber slot) const { return std::prev(blocks_.upper_bound(slot)); }
+  size_t FirstExtentFor(size_t slots) const;
+  void ListFreshSlots();
+
   std::shared_ptr<PageHeap> heap_;
   uint32_t row_bytes_;
   std::mutex mutex_;
   std::vector<const TableView*> versions_;
 
-  std::vector<PageHeap::Block> blocks_;
-  std::vector<ExtentRef> extents_;  // Each block starts a new one.
-  size_t slots_ = 0;
+  Blocks blocks_;
+  size_t closed_blocks_ = 0;
+  std::vector<ExtentRef> extents_;  // Each block starts a new one. No version names one whose block has gone.
+  size_t slots_ = 0;                // This and the free ones leave out the closed blocks.
   std::vector<SlotNumber> free_slots_;
-  SlotNumber next_fresh_ = 0;  // The last block ends with `fresh_slots_` that were never used.
+  std::vector<uint32_t> free_counts_;  // How many of those each extent has.
+  SlotNumber next_fresh_ = 0;          // The newest block ends with `fresh_slots_` that were never used.
   size_t fresh_slots_ = 0;
 
   std::unordered_map<const void*, PageHeap::Block> pages_;

@@ -38,8 +38,7 @@ class Compaction {
   // After FinishSegment. A part without records adds no layer.
   void AddLayer(size_t part, Chain& chain) const;
   void Replace(const Chain& chain, Chain replacement) { translations_[chain] = std::move(replacement); }
-
-  Env& env() const { return env_; }
+  void Forget(const Chain& chain) { translations_.erase(chain); }
 
  private:
   Env& env_;

@@ -92,8 +92,8 @@ ScanChunk Copy::ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy
       ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest() : Digest()) + filter.name;
   const ScanOrders::Ids ids = target.scan_orders().FindOrMake(content, [&]() -> ScanOrders::Ids {
     // A damaged ID would shift every position, for whoever takes the scan over too.
-    std::optional<std::vector<uint64_t>> listed = CheckedDifferingIds(target, old);
-    if (!listed) return nullptr;
+    Result<std::vector<uint64_t>> listed = DifferingIds(target, old);
+    if (!listed.ok()) return nullptr;
     if (filter.keeps) std::erase_if(*listed, [&](uint64_t id) { return !filter.keeps(cursor.table, id); });
     SortIds(*listed);
     return std::make_shared<const std::vector<uint64_t>>(*std::move(listed));
@@ -105,7 +105,8 @@ ScanChunk Copy::ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy
   if (!read.ok()) return {.done = true, .damaged = true};
   ScanChunk chunk{.next = {cursor.table, content, position + *read}, .done = position + *read == ids->size()};
   if (*read > 0) chunk.batches.push_back(std::move(batch));
-  if (*read == ids->size()) EndScan(chunk.next);
+  // A short difference may have taken long to find, and its caller may have given up and ask again.
+  if (*read == ids->size() && old == nullptr) EndScan(chunk.next);
   return chunk;
 }
 

@@ -117,7 +117,7 @@ class Copy {
                  const ScanFilter& filter = {}) const;
 
   // The chunk of one table at a cursor that the caller has worked out, in any order. It is `done` at or past
-  // the table's end. The sorted IDs of a table of several chunks are kept until EndScan.
+  // the table's end. The sorted IDs of a difference, or of a table of several chunks, are kept until EndScan.
   ScanChunk ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy* base,
                       const ScanFilter& filter = {}) const;
   void EndScan(const ScanCursor& cursor) const;

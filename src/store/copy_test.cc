@@ -88,6 +88,21 @@ TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {
   EXPECT_TRUE(Version(2)->Scan(cursor, kHuge).done);
 }
 
+TEST_F(CopyTest, ListsEvenAShortDifferenceOnlyOnceForAllTheTriesOfAScan) {
+  const std::vector<std::string> names = {"t"};
+  const Copy copy = Version(2)->Select(names);
+  size_t listed = 0;
+  const ScanFilter counter{1, [&](uint32_t, uint64_t) { return ++listed > 0; }};
+  const ScanChunk chunk = copy.ScanPiece({}, 1 << 20, Version(1).get(), counter);
+  ASSERT_TRUE(chunk.done);
+  ASSERT_GT(std::exchange(listed, 0), 0);
+  copy.ScanPiece({}, 1 << 20, Version(1).get(), counter);
+  EXPECT_EQ(listed, 0);
+  copy.EndScan(chunk.next);
+  copy.ScanPiece({}, 1 << 20, Version(1).get(), counter);
+  EXPECT_GT(listed, 0);
+}
+
 TEST_F(CopyTest, TellsADeltaFromARebuild) {
   ASSERT_OK(node_.Publish(3, 2, {{"t", Fill(TableAction::kReplace, 9, 1000, 16)}}));
   const auto t = static_cast<uint32_t>(std::ranges::find(Version(2)->tables(), "t", &CopyTable::name) -

@@ -15,21 +15,34 @@ void PaceNowAndThen(size_t row) {
   if (row % 1024 == 0) PaceBackgroundWork();
 }
 
+Status Damaged() { return Error(Code::kCorrupt, "rows in memory are damaged"); }
+
 Bytes CopyIds(std::span<const uint64_t> ids) { return Bytes::Copy(std::as_bytes(ids)); }
 
-// The IDs of `table`, less most of those whose slots it shares with `other`.
-std::vector<uint64_t> UnsharedIds(const Snapshot& table, const Snapshot* other) {
+// Calls `visit` with each ID and row of `table`, less most of those whose slots it shares with `other`.
+// Returns false if it meets damage.
+bool VisitUnsharedIds(const Snapshot& table, const Snapshot& other, const auto& visit) {
+  const TableView& view = table.view();
   std::vector<const TableView*> others;
-  if (other != nullptr && &other->arena() == &table.arena()) others.push_back(&other->view());
+  if (&other.arena() == &table.arena()) others.push_back(&other.view());
   std::vector<uint64_t> ids;
   std::vector<SlotNumber> slots;
-  for (size_t position = 0; position < table.end(); slots.clear()) {
+  for (size_t position = 0; position < table.end(); slots.clear(), ids.clear()) {
     PaceBackgroundWork();
+    if (!table.SharesPage(position, other.view()) && !IndexPage(view.directory[position]).IsSound())
+      return false;
     position = table.ListSlots(position, others, slots);
-    for (const SlotNumber slot : slots) Prefetch(table.view().Slot(slot));
-    for (const SlotNumber slot : slots) ids.push_back(IdIn(table.view().Slot(slot)));
+    for (const SlotNumber slot : slots) Prefetch(view.Slot(slot));
+    for (const SlotNumber slot : slots) {
+      if (!IsSoundSlot(view.Slot(slot), view.row_bytes)) return false;
+      ids.push_back(IdIn(view.Slot(slot)));
+    }
+    for (size_t i = 0; i < ids.size(); ++i) {
+      other.view().LookAhead(ids, i);
+      visit(ids[i], RowIn(view.Slot(slots[i])));
+    }
   }
-  return ids;
+  return true;
 }
 
 // Calls `visit` with each ID, and returns false if it meets damage. Going by the slots' order, and not the
@@ -66,35 +79,23 @@ bool VisitSoundIds(const Snapshot& table, const auto& visit) {
 
 }  // namespace
 
-std::optional<std::vector<uint64_t>> CheckedDifferingIds(const Snapshot& target, const Snapshot* base) {
-  if (base != nullptr) {
-    const auto is_sound = [](const Snapshot& table) { return VisitSoundIds(table, [](uint64_t) {}); };
-    return is_sound(target) && is_sound(*base) ? std::optional(DifferingIds(target, base)) : std::nullopt;
-  }
+Result<std::vector<uint64_t>> DifferingIds(const Snapshot& target, const Snapshot* base) {
   std::vector<uint64_t> ids;
-  ids.reserve(target.digest().rows);
-  if (!VisitSoundIds(target, [&](uint64_t id) { ids.push_back(id); })) return std::nullopt;
-  return ids;
-}
-
-std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base) {
-  std::vector<uint64_t> mine = UnsharedIds(target, base);
-  if (base == nullptr) return mine;
-  std::vector<uint64_t> ids;
-  for (size_t i = 0; i < mine.size(); ++i) {
-    PaceNowAndThen(i);
-    target.view().LookAhead(mine, i);
-    base->view().LookAhead(mine, i);
-    const std::byte* row = target.Find(mine[i]);
-    const std::byte* old = base->Find(mine[i]);
-    if (row == nullptr || old == nullptr || std::memcmp(row, old, target.row_bytes()) != 0)
-      ids.push_back(mine[i]);
+  if (base == nullptr) {
+    ids.reserve(target.digest().rows);
+    if (!VisitSoundIds(target, [&](uint64_t id) { ids.push_back(id); })) return Damaged();
+    return ids;
   }
-  const std::vector<uint64_t> theirs = UnsharedIds(*base, &target);
-  for (size_t i = 0; i < theirs.size(); ++i) {
-    PaceNowAndThen(i);
-    target.view().LookAhead(theirs, i);
-    if (target.Find(theirs[i]) == nullptr) ids.push_back(theirs[i]);
+  const auto add_if_changed = [&](uint64_t id, const std::byte* row) {
+    const std::byte* old = base->Find(id);
+    if (old == nullptr || std::memcmp(row, old, target.row_bytes()) != 0) ids.push_back(id);
+  };
+  const auto add_if_deleted = [&](uint64_t id, const std::byte*) {
+    if (target.Find(id) == nullptr) ids.push_back(id);
+  };
+  if (!target.view().HasSoundDirectory() || !base->view().HasSoundDirectory() ||
+      !VisitUnsharedIds(target, *base, add_if_changed) || !VisitUnsharedIds(*base, target, add_if_deleted)) {
+    return Damaged();
   }
   return ids;
 }
@@ -110,7 +111,7 @@ Result<size_t> ReadRecords(const Snapshot& table, std::span<const uint64_t> ids,
   for (size_t i = 0; i < ids.size(); ++i) {
     table.view().LookAhead(ids, i);
     const Bucket::Entry entry = table.view().Locate(ids[i], IndexKey(ids[i], table.view().seed));
-    if (entry.damaged) return Error(Code::kCorrupt, "rows in memory are damaged");
+    if (entry.damaged) return Damaged();
     const std::byte* row = entry.bucket != nullptr ? RowIn(table.view().Slot(entry)) : nullptr;
     if (row != nullptr) std::memcpy(rows.data() + upserts.size() * row_bytes, row, row_bytes);
     (row != nullptr ? upserts : deletes).push_back(ids[i]);
@@ -124,7 +125,7 @@ Result<size_t> ReadRecords(const Snapshot& table, std::span<const uint64_t> ids,
 
 Result<Snapshot::Handle> Transplant(PageHeap& heap, const Snapshot& source, const Snapshot* base,
                                     const Snapshot* twin) {
-  const std::vector<uint64_t> ids = DifferingIds(source, twin);
+  SHEAF_ASSIGN(const std::vector<uint64_t> ids, DifferingIds(source, twin));
   const size_t puts =
       twin == nullptr ? ids.size()
                       : std::ranges::count_if(ids, [&](uint64_t id) { return source.Find(id) != nullptr; });

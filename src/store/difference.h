@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -12,10 +11,8 @@ namespace sheaf {
 
 // The IDs whose rows differ between the two, each once; with no base, all those of `target`. For versions
 // that share an arena, the time is in proportion to the pages that they do not share.
-std::vector<uint64_t> DifferingIds(const Snapshot& target, const Snapshot* base);
-
-// The same, having checked every row and page of both. Nothing if any is damaged.
-std::optional<std::vector<uint64_t>> CheckedDifferingIds(const Snapshot& target, const Snapshot* base);
+// Fails with kCorrupt if any of those is damaged.
+Result<std::vector<uint64_t>> DifferingIds(const Snapshot& target, const Snapshot* base);
 
 // Fills `batch` with the first of `ids`, as upserts or deletes, until they take `max_bytes`. Returns how
 // many, or kCorrupt if it meets damage.

@@ -9,6 +9,8 @@ namespace {
 
 // More than a publisher sends in one message.
 constexpr uint64_t kLeastBytesPerThread = uint64_t{3} << 20;
+// What TableBuilder needs for a record when the IDs are cut into the most shares.
+constexpr uint64_t kSealBytesPerDelete = 2;
 
 bool IsEmpty(const RecordBatch& batch) { return batch.upserts() + batch.deletes() == 0; }
 
@@ -21,7 +23,8 @@ std::string Describe(const TableTally& tally) {
 uint64_t MemoryForBatches(std::span<const RecordBatch> batches) {
   uint64_t bytes = 0;
   for (const RecordBatch& batch : batches)
-    bytes += MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes);
+    bytes += MemoryForRows(batch.upserts(), batch.row_bytes) - MemoryForRows(0, batch.row_bytes) +
+             batch.deletes() * kSealBytesPerDelete;
   return bytes;
 }
 

@@ -142,17 +142,27 @@ TEST(FlippedBit, EndsAScanBeforeItSendsAnything) {
   EXPECT_TRUE(copy->Scan(first.next, 1000).damaged);
 }
 
-TEST(FlippedBit, InEitherVersionEndsAScanOfTheirDifference) {
+// Were the rows that they share read too, the smallest repair would take as long as a pass over the table.
+TEST(FlippedBit, InEitherVersionEndsAScanOfTheirDifferenceUnlessTheyShareTheRow) {
   TwoVersions node;
   const CopyHandle base = node.store->Find(Key(1));
   const CopyHandle copy = node.store->Find(Key(2));
+  const std::string sound(AsText(Encode(copy->Scan({}, 1000, base.get()))));
+  const auto is_shared = [&](const std::byte* byte) {
+    return std::ranges::any_of(IdsBelow(kRows), [&](uint64_t id) {
+      const std::byte* slot = base->Find(0, id) - sizeof id;
+      return base->Find(0, id) == copy->Find(0, id) && byte >= slot &&
+             byte < slot + SlotBytes(base->row_bytes(0));
+    });
+  };
   for (const auto& bytes :
        {node.BytesOfSecond(), BytesOn(base->snapshots()[0]->view(), node.models[1]["t"].rows)}) {
     for (size_t byte = 0; byte < bytes.size(); ++byte) {
       Flip(bytes[byte], byte % 8);
-      const bool damaged = copy->Scan({}, 1000, base.get()).damaged;
+      const ScanChunk chunk = copy->Scan({}, 1000, base.get());
       Flip(bytes[byte], byte % 8);
-      ASSERT_TRUE(damaged) << byte;
+      ASSERT_EQ(chunk.damaged, !is_shared(bytes[byte])) << byte;
+      ASSERT_TRUE(chunk.damaged || AsText(Encode(chunk)) == sound) << byte;
     }
   }
   EXPECT_FALSE(copy->Scan({}, 1000, base.get()).damaged);
@@ -204,6 +214,23 @@ TEST(FlippedBit, InABucketIsHiddenByNoneOfItsNeighbours) {
       const Outcome outcome = node.AskFor(2, IdsBelow(1));
       for (const size_t bit : {one, other}) Flip(bucket, bit);
       ASSERT_EQ(outcome, Outcome::kRefused) << "bits " << one << " and " << other;
+    }
+  }
+}
+
+TEST(FlippedBit, InABucketIsNotHiddenByTheSameBitOfAnotherWord) {
+  TwoVersions node;
+  const TableView& view = node.store->Find(Key(2))->snapshots()[0]->view();
+  const Bucket::Entry entry = view.Locate(0, IndexKey(0, view.seed));
+  const auto* bucket = reinterpret_cast<const std::byte*>(entry.bucket);
+  const size_t top_of_tag = entry.number * 16 + 15;
+  for (size_t one = 0; one < sizeof(Bucket) * 8; ++one) {
+    for (size_t other = one % 16; other < sizeof(Bucket) * 8; other += 16) {
+      if (other == one) continue;
+      for (const size_t bit : {one, other}) Flip(bucket, bit);
+      EXPECT_FALSE(entry.bucket->IsSound()) << "bits " << one << " and " << other;
+      EXPECT_TRUE(one != top_of_tag || node.AskFor(2, IdsBelow(1)) == Outcome::kRefused) << "bit " << other;
+      for (const size_t bit : {one, other}) Flip(bucket, bit);
     }
   }
 }

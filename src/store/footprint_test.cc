@@ -45,6 +45,113 @@ TEST(Footprint, ARestartDoesNotHoldATablesIdsBesideItsRows) {
   EXPECT_LT(at_last_read, before + 8 * kShortRows);
 }
 
+// The most that `work` has taken from malloc at any read of the disk beyond what it had at the first.
+size_t PeakOfMalloc(Node& node, const std::function<void()>& work) {
+  std::optional<size_t> first;
+  size_t peak = 0;
+  node.env.on_read = [&] {
+    if (!first) first = BytesFromMalloc();
+    peak = std::max(peak, BytesFromMalloc());
+  };
+  work();
+  node.env.on_read = nullptr;
+  return peak - first.value_or(0);
+}
+
+Status PublishDeletes(Node& node, uint64_t number, uint64_t count) {
+  constexpr uint64_t kPerBatch = 10'000;
+  std::vector<RecordBatch> batches;
+  Change change{kPatch, kRowBytes};
+  for (uint64_t id = 0; id < count; ++id) {
+    change.deletes.push_back(kRows + id);
+    if (change.deletes.size() == kPerBatch)
+      batches.push_back(Batch("t", std::exchange(change, {kPatch, kRowBytes})));
+  }
+  SHEAF_TRY(node.store->BeginDraft(Key(number), 0));
+  SHEAF_TRY(node.store->Append(Key(number), "w", 0, batches));
+  const std::vector<SealTable> tables = SealTables(node.models.at(1), {{"t", change}});
+  return node.store->Seal({Key(number), number, Key(1), Key(number), tables, {Tally("w", batches)}}).status();
+}
+
+TEST(Footprint, ALongListOfDeletesTakesLittleMemoryAndIsChargedForIt) {
+  constexpr uint64_t kLimitBytes = 6'000'000;
+  Node node({.memory_limit_bytes = kLimitBytes});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  EXPECT_LT(PeakOfMalloc(node, [&] { ASSERT_OK(PublishDeletes(node, 2, 1'000'000)); }), kLimitBytes / 2);
+  node.store.reset();
+  EXPECT_LT(PeakOfMalloc(node, [&] { node.Restart(); }), kLimitBytes / 2);
+  EXPECT_TRUE(Matches(node.store->Find(Key(2)), node.models.at(1)));
+  EXPECT_EQ(PublishDeletes(node, 3, 3'000'000).code(), Code::kNoSpace);
+}
+
+TEST(Footprint, ASweepDoesNotHoldAllOfATablesIds) {
+  constexpr size_t kShortRows = 400'000;
+  Node source;
+  ASSERT_OK(source.Publish(1, 0, {{"t", Fill(kReplace, 1, kShortRows, 1)}}));
+  Node node;
+  ASSERT_OK(Fetch(source, node, 1, 0, 20'000));
+  node.store->Purge();
+  EXPECT_LT(PeakOfMalloc(node, [&] { ASSERT_OK(node.Settle()); }), 4 * kShortRows);
+}
+
+TEST(Footprint, ARestartKeepsNoIndexOfTheVersionsFromWhichHeldOnesBranched) {
+  constexpr size_t kShortRows = 50'000;
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kShortRows, 8)}}));
+  for (uint64_t trunk = 1; trunk < 17; trunk += 2) {
+    for (const uint64_t number : {trunk + 1, trunk + 2})
+      ASSERT_OK(node.Publish(number, trunk, {{"t", Fill(kPatch, number, 200, 8, number, 200)}}));
+    node.Drop(trunk);
+  }
+  const uint64_t before = node.store->usage().memory_bytes;
+  node.Restart();
+  EXPECT_LE(node.store->usage().memory_bytes, before);
+}
+
+TEST(Footprint, LoadsAndSweepsOpenFewFilesHoweverManySegmentsThereAre) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"a", Fill(kReplace, 1, 10, 8)}, {"b", Fill(kReplace, 1, 10, 8)}}));
+  for (uint64_t number = 2; number < 100; ++number) {
+    ASSERT_OK(node.Publish(number, number - 1,
+                           {{number % 2 == 0 ? "a" : "b", Fill(kPatch, number, 1, 8, number)}}));
+    node.Drop(number - 1);
+  }
+  node.Restart();
+  ASSERT_OK(node.Settle());
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_LE(node.env.MostOpenFiles(), 12);
+}
+
+TEST(Footprint, TheSlotsOfAnOldPinGoBackOnceItIsDropped) {
+  const uint64_t version_bytes = MemoryForRows(kRows, kRowBytes);
+  Node node({.memory_limit_bytes = version_bytes * 5 / 2});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  for (uint64_t number = 2; number < 20; ++number) {
+    ASSERT_OK(
+        node.Publish(number, number - 1, {{"t", Fill(kPatch, number, kRows / 20, kRowBytes, number, 20)}}));
+    if (number > 3) node.Drop(number - 2);
+  }
+  CopyHandle slow_reader = node.store->Find(Key(19));
+  node.Drop(1);
+  ASSERT_OK(node.Settle());
+  EXPECT_TRUE(Matches(std::exchange(slow_reader, nullptr), node.models.at(19)));
+  ASSERT_OK(node.Settle());
+  EXPECT_LT(node.store->usage().memory_bytes, version_bytes * 5 / 4);
+  ASSERT_OK(node.Publish(
+      20, 19, {{"other", Fill(kReplace, 1, kRows, kRowBytes)}, {"t", Fill(kPatch, 20, 300, kRowBytes)}}));
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_THAT(node.ScrubPass(1 << 20).findings, testing::IsEmpty());
+}
+
+TEST(Footprint, ADeltaThatIsSealedAndThenAbortedLeavesItsRoomToOtherTables) {
+  Node node({.memory_limit_bytes = MemoryForRows(kRows, kRowBytes) * 3 / 2});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, kRows / 3, kRowBytes)}}));
+  node.Drop(2);
+  ASSERT_OK(node.Publish(3, 1, {{"other", Fill(kReplace, 3, kRows / 3, kRowBytes)}}));
+  EXPECT_TRUE(node.ServesAll());
+}
+
 TEST(Footprint, TheSlotsThatLargeDeltasLeftServeDeltasAndRebuilds) {
   Node node({.memory_limit_bytes = MemoryForRows(kRows, kRowBytes) * 7 / 2});
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));

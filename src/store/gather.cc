@@ -188,7 +188,7 @@ class Window {
   // extent that is prefetched but never read.
   [[gnu::always_inline]] void FindSlot(size_t i) {
     const Bucket& bucket = *buckets_[i];
-    const uint32_t matches = Vouch(bucket.IsSound()) ? Matches(bucket, tags_[i], masks_[i].bits()) : 0;
+    const uint32_t matches = Vouch(bucket.HasSoundParity()) ? Matches(bucket, tags_[i], masks_[i].bits()) : 0;
     const size_t entry = std::countr_zero(matches | 1U << Bucket::kEntries);
     const uint16_t label = bucket.labels[entry] * (matches != 0 ? 1 : 0);
     const ExtentRef extent = tables_[i]->extents[masks_[i].ExtentOf(label)];
@@ -239,6 +239,7 @@ class Window {
     for (const auto [i, row] : std::span(doubts_.data(), doubt_count_)) {
       std::memset(row, 0, RowBytes(i));
       statuses[i] = RowStatus::kMissing;
+      Vouch(buckets_[i]->HasSoundCode());
       doubts_[open] = {i, row};
       open += matches_[i] != 0 || buckets_[i]->WasPassedBy(keys_[i]) ? 1 : 0;
     }

@@ -58,6 +58,8 @@ class History {
       Rollback();
     } else if (choice < 54) {
       node_.Drop(AnyVersion());
+    } else if (choice < 60) {
+      SweepBesideCopiesThatAreSetAside();
     } else if (choice < 70) {
       if (choice % 2 == 0) node_.store->Purge();
       for (uint32_t steps = 1 + random_.Below(6); steps > 0; --steps) ASSERT_OK(node_.store->Maintain());
@@ -79,6 +81,7 @@ class History {
     for (const auto& [number, model] : node_.models) {
       ASSERT_TRUE(Matches(node_.store->Find(Key(number)), model, probes_)) << "version " << number;
     }
+    CheckDisk();
     // A slow reader keeps one copy through whatever happens next.
     if (held_ != nullptr) {
       ASSERT_TRUE(Matches(held_, held_model_, probes_)) << "a held copy";
@@ -91,6 +94,29 @@ class History {
     }
   }
 
+  // Memory can hide for long that the files no longer hold a version.
+  void CheckDisk() {
+    Node restarted;
+    restarted.store.reset();
+    restarted.env.CopyFrom(node_.env);
+    const Damage damage = restarted.Restart();
+    for (const auto& [number, model] : node_.models)
+      ASSERT_NE(restarted.store->Find(Key(number)), nullptr) << testing::PrintToString(damage.findings);
+  }
+
+  // They return with the layers that the sweep has replaced for the others.
+  void SweepBesideCopiesThatAreSetAside() {
+    std::vector<CopyKey> keys = node_.store->List();
+    keys.erase(std::ranges::find(keys, Key(BaseVersion())));
+    for (const CopyKey& key : keys) node_.store->Unload(key);
+    node_.store->Purge();
+    for (uint32_t steps = 1 + random_.Below(2); steps > 0; --steps) ASSERT_OK(node_.store->Maintain());
+    ASSERT_EQ(node_.store->Reload(keys).size(), keys.size());
+    node_.store->Purge();
+    ASSERT_OK(node_.Settle());
+    EXPECT_EQ(node_.store->CheckMemory({}).findings, std::vector<std::string>());
+  }
+
   Change RandomChange(const ModelTable* old) {
     constexpr std::array<uint32_t, 9> kRowSizes = {1, 7, 16, 32, 64, 100, 128, 256, 1000};
     const bool patch = old != nullptr && Chance(85);
@@ -98,7 +124,8 @@ class History {
                   patch ? old->row_bytes : kRowSizes[random_.Below(kRowSizes.size())]};
     const uint32_t most = Chance(patch ? 30 : 90) ? kIdRange : 4;
     const bool keeps_ids = patch && Chance(50);
-    for (uint32_t count = random_.Below(most); count > 0; --count) {
+    const bool only_deletes = patch && !keeps_ids && Chance(30);
+    for (uint32_t count = only_deletes ? 0 : random_.Below(most); count > 0; --count) {
       const uint64_t id = IdAt(random_.Below(kIdRange));
       if (keeps_ids && !old->rows.contains(id)) continue;
       const bool unchanged = patch && old->rows.contains(id) && Chance(10);

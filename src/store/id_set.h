@@ -8,27 +8,18 @@
 
 #include "base/cpu.h"
 #include "base/hash.h"
+#include "base/status.h"
 
 namespace sheaf {
 
-// Open-addressed. Reserve comes before any other use.
+// Open-addressed, and of a fixed size.
 class IdSet {
  public:
   static constexpr size_t kBytesPerId = 12;
   static constexpr size_t kLookAhead = 32;  // How many IDs before its turn to Expect one.
 
   // `seed` is unknown to whoever chooses IDs.
-  explicit IdSet(uint64_t seed) : seed_(seed) {}
-
-  void Reserve(size_t more) {
-    const size_t most = count_ + more;
-    if (most * 5 < places_.size() * 4) return;
-    count_ = 0;
-    const std::vector<uint64_t> old = std::exchange(places_, std::vector<uint64_t>(most * 3 / 2 + 1));
-    for (const uint64_t key : old) {
-      if (key != 0) InsertKey(key);
-    }
-  }
+  IdSet(uint64_t seed, size_t most_ids) : seed_(seed), places_(most_ids * 3 / 2 + 2) {}
 
   [[gnu::always_inline]] void Expect(uint64_t id) const { Prefetch(&places_[HomeOf(Mix(id ^ seed_))]); }
 
@@ -66,6 +57,7 @@ class IdSet {
   bool InsertKey(uint64_t key) {
     if (std::exchange(places_[PlaceOf(key)], key) == key) return false;
     ++count_;
+    SHEAF_CHECK(count_ < places_.size());
     return true;
   }
 

@@ -42,14 +42,29 @@ class TableLoader {
       if (common > 0 && common < chain.size() && !Has(chain))
         forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
     }
-    for (Place* place : family) {
-      while (!forks.empty() && *forks.begin() < place->chain())
-        LoadFork(forks.extract(forks.begin()).value(), place->table().row_bytes);
-      place->outcome = Load(place->chain(), place->table());
+    for (size_t i = 0; i < family.size(); ++i) {
+      Place& place = *family[i];
+      while (!forks.empty() && *forks.begin() < place.chain())
+        LoadFork(forks.extract(forks.begin()).value(), place.table().row_bytes);
+      place.outcome = Load(place.chain(), place.table());
+      DropSpentForks(std::span(family).subspan(i + 1));
     }
   }
 
  private:
+  // Each has an index of its own, so one stays only while it is the nearest to a chain that is yet to come.
+  void DropSpentForks(std::span<Place* const> rest) {
+    std::set<Chain> needed;
+    for (const Place* place : rest) {
+      const auto nearest = std::find_if(forks_.rbegin(), forks_.rend(),
+                                        [&](const Chain& fork) { return Extends(place->chain(), fork); });
+      if (nearest != forks_.rend()) needed.insert(*nearest);
+    }
+    for (const Chain& fork : std::exchange(forks_, needed)) {
+      if (!needed.contains(fork)) loaded_.erase(fork);
+    }
+  }
+
   bool Has(const Chain& chain) const { return loaded_.contains(chain); }
 
   // Chains must come in sorted order, which puts each after those that it extends.
@@ -71,8 +86,10 @@ class TableLoader {
   // If it cannot be read, they fail by themselves.
   void LoadFork(const Chain& chain, uint32_t row_bytes) {
     if (Has(chain)) return;
-    if (Result<Snapshot::Handle> snapshot = Build(chain, row_bytes, nullptr); snapshot.ok())
+    if (Result<Snapshot::Handle> snapshot = Build(chain, row_bytes, nullptr); snapshot.ok()) {
       loaded_[chain] = *std::move(snapshot);
+      forks_.insert(chain);
+    }
   }
 
   // As a delta on a relative, if one is loaded. `table` is what the result should be, if that is known.
@@ -104,6 +121,7 @@ class TableLoader {
   TableStreamer& streamer_;
   TableBuilder builder_;
   LoadedTables loaded_;
+  std::set<Chain> forks_;  // Those of `loaded_` that no copy has.
 };
 
 // By copy, and then by table.

@@ -48,13 +48,18 @@ std::vector<CopyKey> BasesOf(const SealSpec& spec) {
   return {bases.begin(), bases.end()};
 }
 
+// Null if the node lacks it.
+const Snapshot* PatchedBy(const HeldCopies& copies, const ExpectedTable& table) {
+  const auto held = copies.find(table.base);
+  return held != copies.end() ? held->second.copy->FindSnapshot(table.name, table.row_bytes) : nullptr;
+}
+
 // A patch of unknown size may touch every page.
 uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTable> expected) {
   uint64_t bytes = 0;
   for (const ExpectedTable& table : expected) {
-    const auto held = copies.find(table.base);
-    if (!table.patched || held == copies.end()) continue;
-    if (const Snapshot* base = held->second.copy->FindSnapshot(table.name, table.row_bytes))
+    if (!table.patched || !copies.contains(table.base)) continue;
+    if (const Snapshot* base = PatchedBy(copies, table))
       bytes += base->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
     // Pages that it fills again and again get room for half as many rows again.
     bytes += IndexPage::BucketsFor(table.most_rows) / 2 * sizeof(Bucket);
@@ -91,7 +96,7 @@ Status LocalStore::Reserve(ReservedDraft& draft, uint64_t bytes) {
   if (!heap_->Admit(more()).ok()) {
     options_.make_room();
     directory_.Reclaim();
-    ReleaseSparePages(copies_);
+    ReleaseSpareMemory(copies_);
   }
   if (!heap_->Admit(more()).ok()) draft.reused_bytes = ReusableBytes(draft);
   SHEAF_TRY(heap_->Admit(more()));
@@ -103,7 +108,8 @@ Status LocalStore::Reserve(ReservedDraft& draft, uint64_t bytes) {
 uint64_t LocalStore::ReusableBytes(const ReservedDraft& draft) const {
   uint64_t bytes = 0;
   for (const auto& [name, table] : draft.tables) {
-    const Snapshot::Handle host = Roomiest(copies_, name, table.row_bytes);
+    const Snapshot* host =
+        table.patched ? PatchedBy(copies_, table) : Roomiest(copies_, name, table.row_bytes).get();
     if (host == nullptr) continue;
     const uint64_t rows = table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable;
     bytes += std::min(FreeSlotBytes(*host), rows * host->arena().stride());
@@ -191,7 +197,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
     copy = SealNew(spec, records, conflict);
   }
   if (records != nullptr) records->Unstage();
-  if (copy.status().code() == Code::kNoSpace) ReleaseSparePages(copies_);  // For the next try.
+  if (copy.status().code() == Code::kNoSpace) ReleaseSpareMemory(copies_);  // For the next try.
   if (!copy.ok() && draft != nullptr) draft->reserved_bytes = reserved_bytes;
   Tidy();
   return copy;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "store/local_store.h"
+#include "store/repack.h"
 
 namespace sheaf {
 
@@ -77,6 +78,7 @@ Damage LocalStore::LoadRest() {
 void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared) {
   if (drafts_.empty()) heap_->set_limit_bytes(0);
   LoadCopies(env_, *heap_, options_.threads, list, copies_, damage, std::move(spared));
+  ReleaseSpareMemory(copies_);
   heap_->set_limit_bytes(options_.memory_limit_bytes);
   for (const CopyRecord& record : list.copies) {
     if (copies_.contains(record.key)) {

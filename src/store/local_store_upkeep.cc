@@ -11,6 +11,7 @@ Result<bool> LocalStore::Maintain() {
   Result<bool> worked = MaintainStep();
   Tidy();
   upkeep_due_ = !worked.ok() || *worked;
+  sweep_overdue_ = upkeep_due_ && (sweep_goal_.purge_through > 0 || Sweep::IsOverdue(copies_));
   return worked;
 }
 
@@ -58,14 +59,18 @@ Result<bool> LocalStore::SweepStep() {
   if (!sweep_) {
     Sweep::Plan plan = Sweep::MakePlan(copies_, sweep_goal_);
     if (plan.walks.empty()) return false;
-    sweep_.emplace(env_, NewSegmentNumber(), std::move(plan), options_.index_seed);
+    sweep_.emplace(env_, NewSegmentNumber(), std::move(plan), heap_->scratch_bytes(), options_.index_seed);
     sweep_is_stale_ = false;
   }
   const Result<bool> complete = sweep_->Step();
   if (complete.ok() && !*complete) return true;
   const bool found_work = !complete.ok() || sweep_->changes_any_chain();
   const Status status = complete.ok() && found_work ? CommitCompaction(*sweep_) : complete.status();
-  if (const std::optional<uint64_t> source = sweep_->damaged_source()) NoteDamaged(*source);
+  for (const uint64_t source : sweep_->damaged_sources()) NoteDamaged(source);
+  if (sweep_->failed_check()) {
+    unreported_.findings.push_back(status.message());
+    check_due_ = true;
+  }
   // Smaller segments may still fit, and make room for the larger ones.
   if (status.code() == Code::kNoSpace) sweep_goal_.most_bytes = sweep_->RoomFound();
   if (status.ok() && (found_work || sweep_goal_.purge_through > 0))

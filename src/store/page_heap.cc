@@ -19,6 +19,8 @@ constexpr size_t kRegionBytes = size_t{256} << 20;
 constexpr std::align_val_t kAlignment{kCacheLineBytes};
 // Gaps are tolerated up to two huge pages and this part of the memory in use.
 constexpr uint64_t kUsedPerGapByte = 8;
+constexpr uint64_t kUsedPerScratchByte = 16;
+constexpr uint64_t kLeastScratchBytes = uint64_t{1} << 20;
 
 std::byte* Down(std::byte* address, size_t unit = kHugePageBytes) {
   return address - reinterpret_cast<uintptr_t>(address) % unit;
@@ -161,6 +163,10 @@ void PageHeap::set_reserved_bytes(uint64_t bytes) {
 uint64_t PageHeap::used_bytes() const {
   const std::scoped_lock lock(mutex_);
   return used_bytes_;
+}
+
+uint64_t PageHeap::scratch_bytes() const {
+  return std::max(used_bytes() / kUsedPerScratchByte, kLeastScratchBytes);
 }
 
 uint64_t PageHeap::gap_bytes() const {

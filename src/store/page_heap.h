@@ -50,6 +50,9 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   uint64_t index_seed() const { return index_seed_; }
   uint64_t used_bytes() const;
 
+  // What one job may take for its IDs, outside the limit (id_share.h).
+  uint64_t scratch_bytes() const;
+
   // The bytes that no block uses in the huge pages that some block does, less what Trim gave back.
   uint64_t gap_bytes() const;
 

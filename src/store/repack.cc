@@ -6,9 +6,12 @@
 
 #include "base/status.h"
 #include "store/difference.h"
+#include "store/snapshot_editor.h"
 
 namespace sheaf {
 namespace {
+
+constexpr double kSparseBlockShare = 0.5;  // Of its slots, that are in use.
 
 // The snapshots that share one arena, newest first.
 using Family = std::vector<const Snapshot*>;
@@ -31,7 +34,7 @@ std::vector<Family> FindFamilies(const HeldCopies& copies) {
 bool IsWorthMoving(const PageHeap& heap, const Snapshot& newest) {
   const std::scoped_lock lock(newest.arena().mutex());
   return newest.arena().IsMostlyFree() &&
-         heap.Admit(MemoryForRows(newest.digest().rows, newest.row_bytes())).ok();
+         heap.Admit(MemoryForRows(newest.arena().UsedSlots(), newest.row_bytes())).ok();
 }
 
 Result<Replacements> Move(PageHeap& heap, const Family& family) {
@@ -41,6 +44,47 @@ Result<Replacements> Move(PageHeap& heap, const Family& family) {
     const Snapshot* base = last != nullptr ? moved.at(last).get() : nullptr;
     SHEAF_ASSIGN(moved[snapshot], Transplant(heap, *snapshot, base, last));
     last = snapshot;
+  }
+  return moved;
+}
+
+// Returns how many rows must move. Each version needs a second index meanwhile.
+size_t CloseSparseBlocks(const PageHeap& heap, const Family& family) {
+  Arena& arena = family.front()->arena();
+  if (const std::scoped_lock lock(arena.mutex()); !arena.IsSparse()) return 0;
+  uint64_t index_bytes = 0;
+  for (const Snapshot* snapshot : family) index_bytes += snapshot->IndexBytesToCopy(kMaxRowsPerTable);
+  const std::scoped_lock lock(arena.mutex());
+  arena.ReleaseSparePages();
+  size_t most_rows = arena.UsedSlots();
+  while (most_rows > 0 && !heap.Admit(index_bytes + most_rows * arena.stride()).ok())
+    most_rows = most_rows * 7 / 8;
+  return arena.CloseBlocks(kSparseBlockShare, most_rows);
+}
+
+Result<Replacements> LeaveClosedBlocks(PageHeap& heap, const Family& family, size_t rows) {
+  SnapshotEditor::Moved moved;
+  for (const Snapshot* snapshot : family) {
+    SHEAF_ASSIGN(SnapshotEditor editor,
+                 SnapshotEditor::Start(heap, snapshot->row_bytes(), snapshot, moved.empty() ? rows : 0));
+    SHEAF_TRY(editor.LeaveClosedBlocks(moved));
+    moved.emplace_back(snapshot, std::move(editor).Finish());
+  }
+  return Replacements(moved.begin(), moved.end());
+}
+
+// Empty if there is nothing to gain, or no room.
+Result<Replacements> Repack(PageHeap& heap, const Family& family) {
+  if (IsWorthMoving(heap, *family.front())) {
+    Result<Replacements> moved = Move(heap, family);
+    if (moved.ok() || moved.status().code() == Code::kCorrupt) return moved;
+  }
+  const size_t rows = CloseSparseBlocks(heap, family);
+  if (rows == 0) return Replacements();
+  Result<Replacements> moved = LeaveClosedBlocks(heap, family, rows);
+  if (!moved.ok()) {
+    const std::scoped_lock lock(family.front()->arena().mutex());
+    family.front()->arena().ReopenBlocks();
   }
   return moved;
 }
@@ -61,21 +105,21 @@ void Replace(const Replacements& replacements, HeldCopies& copies) {
 
 Result<bool> RepackOneTable(PageHeap& heap, HeldCopies& copies) {
   for (const Family& family : FindFamilies(copies)) {
-    if (!IsWorthMoving(heap, *family.front())) continue;
-    const Result<Replacements> moved = Move(heap, family);
+    const Result<Replacements> moved = Repack(heap, family);
     if (moved.status().code() == Code::kCorrupt) return moved.status();
-    if (!moved.ok()) continue;
+    if (!moved.ok() || moved->empty()) continue;
     Replace(*moved, copies);
     return true;
   }
   return false;
 }
 
-void ReleaseSparePages(const HeldCopies& copies) {
+void ReleaseSpareMemory(const HeldCopies& copies) {
   for (const Family& family : FindFamilies(copies)) {
     Arena& arena = family.front()->arena();
     const std::scoped_lock lock(arena.mutex());
     arena.ReleaseSparePages();
+    arena.CloseBlocks(0, 0);
   }
 }
 

@@ -6,13 +6,13 @@
 
 namespace sheaf {
 
-// A free slot serves only its own table, so one that has lost most of its rows is moved, with all its
-// versions, to a new arena. This moves one such table, if the memory limit leaves room, and replaces the
-// affected handles in `copies`. Returns whether it did. Fails with kCorrupt, and changes nothing, if the
-// table is damaged in memory.
+// A free slot serves only its own table. So one that has lost most of its rows is moved, with all its
+// versions, to a new arena, and one with many free slots leaves its sparsest blocks. This does that for one
+// table, as far as the memory limit leaves room, and replaces the affected handles in `copies`. Returns
+// whether it moved any row. Fails with kCorrupt, and changes nothing, if the table is damaged in memory.
 Result<bool> RepackOneTable(PageHeap& heap, HeldCopies& copies);
 
-// Gives the heap the index pages that were kept for the next delta.
-void ReleaseSparePages(const HeldCopies& copies);
+// Gives the heap the index pages and the empty blocks that were kept for the next delta.
+void ReleaseSpareMemory(const HeldCopies& copies);
 
 }  // namespace sheaf

@@ -54,7 +54,7 @@ Status Restoration::WriteChunk() {
   Rewrite& rewrite = plan_[next_];
   if (position_ == 0) {
     digest_ = rewrite.base != nullptr ? rewrite.base->digest() : Digest();
-    ids_ = DifferingIds(*rewrite.content, rewrite.base.get());
+    SHEAF_ASSIGN(ids_, DifferingIds(*rewrite.content, rewrite.base.get()));
   }
   RecordBatch batch;
   SHEAF_ASSIGN(const size_t read,

@@ -36,6 +36,12 @@ uint64_t SegmentPart::bytes() const {
   return total;
 }
 
+uint64_t SegmentPart::ids() const {
+  uint64_t total = 0;
+  for (const Chunk& chunk : chunks) total += chunk.ids();
+  return total;
+}
+
 std::string SegmentFileName(uint64_t number) { return Cat(kNamePrefix, number); }
 
 std::optional<uint64_t> ParseSegmentFileName(std::string_view name) {
@@ -98,6 +104,12 @@ Status SegmentReader::Check(Env& env, const SegmentRef& ref) {
 
 Result<SegmentReader> SegmentReader::Open(Env& env, const SegmentRef& ref) {
   SHEAF_ASSIGN(SegmentReader reader, OpenFile(env, ref));
+  SHEAF_TRY(reader.ReadIndex(ref));
+  return reader;
+}
+
+Result<SegmentReader> SegmentReader::Open(FilePool& files, const SegmentRef& ref) {
+  SegmentReader reader(files.Add(SegmentFileName(ref.number)), ref.number);
   SHEAF_TRY(reader.ReadIndex(ref));
   return reader;
 }

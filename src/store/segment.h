@@ -21,6 +21,7 @@
 #include "base/codec.h"
 #include "model/records.h"
 #include "store/env.h"
+#include "store/file_pool.h"
 
 namespace sheaf {
 
@@ -60,6 +61,7 @@ struct SegmentPart {
   SHEAF_FIELDS(row_bytes, chunks)
 
   uint64_t bytes() const;
+  uint64_t ids() const;
 };
 
 struct SegmentIndex {
@@ -108,6 +110,8 @@ class SegmentWriter {
 class SegmentReader {
  public:
   static Result<SegmentReader> Open(Env& env, const SegmentRef& ref);
+  // For one of many. The pool must outlive it.
+  static Result<SegmentReader> Open(FilePool& files, const SegmentRef& ref);
 
   // Fails where Open would, for a segment that has been opened before. It is much cheaper.
   static Status Check(Env& env, const SegmentRef& ref);

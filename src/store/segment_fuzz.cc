@@ -50,7 +50,8 @@ void BuildEveryPart(Env& env, const SegmentRef& ref) {
     if (!built.ok()) continue;
     last = *built;
     Digest digest;
-    for (const uint64_t id : DifferingIds(*last, nullptr)) digest.Add(id, last->Find(id), part.row_bytes);
+    const std::vector<uint64_t> ids = *DifferingIds(*last, nullptr);
+    for (const uint64_t id : ids) digest.Add(id, last->Find(id), part.row_bytes);
     SHEAF_CHECK(digest == last->digest());
   }
 }

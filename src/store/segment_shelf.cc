@@ -55,7 +55,7 @@ Result<SegmentShelf::OpenLayer> SegmentShelf::Open(const Layer& layer, uint32_t 
   const std::scoped_lock lock(mutex_);
   auto found = readers_.find(layer.segment);
   if (found == readers_.end()) {
-    SHEAF_ASSIGN(SegmentReader opened, SegmentReader::Open(env_, layer.segment));
+    SHEAF_ASSIGN(SegmentReader opened, SegmentReader::Open(files_, layer.segment));
     if (cold_) PreloadSmallLayers(opened);
     found = readers_.emplace(layer.segment, std::move(opened)).first;
   }

@@ -11,7 +11,7 @@
 
 namespace sheaf {
 
-// Opens each segment once, and drops them all from the page cache when it is destroyed. Thread-safe.
+// Reads each segment's index once, and drops them all from the page cache when it is destroyed. Thread-safe.
 class SegmentShelf {
  public:
   // A smaller layer is not worth a wait for the disk of its own.
@@ -23,7 +23,7 @@ class SegmentShelf {
   };
 
   // With `cold`, all of a segment's small layers are read ahead when it is first needed.
-  SegmentShelf(Env& env, bool cold) : env_(env), cold_(cold) {}
+  SegmentShelf(Env& env, bool cold) : files_(env), cold_(cold) {}
   SegmentShelf(const SegmentShelf&) = delete;
   SegmentShelf& operator=(const SegmentShelf&) = delete;
   ~SegmentShelf();
@@ -34,7 +34,7 @@ class SegmentShelf {
   void Expect(const OpenLayer& layer) const;
 
  private:
-  Env& env_;
+  FilePool files_;
   const bool cold_;
   std::mutex mutex_;
   std::map<SegmentRef, SegmentReader> readers_;  // Guarded by mutex_.

@@ -19,7 +19,7 @@ void Snapshot::FreeWhatNoOtherHas() const {
   std::vector<SlotNumber> slots;
   for (size_t position = 0; position < end(); position += SpanOf(view_.directory[position])) {
     const PageRef page = view_.directory[position];
-    const auto shares_it = [&](const TableView* other) { return other->Page(FirstKeyAt(position)) == page; };
+    const auto shares_it = [&](const TableView* other) { return SharesPage(position, *other); };
     if (std::ranges::any_of(others, shares_it) || !IndexPage(page).IsSound()) continue;
     PaceBackgroundWork();
     slots.clear();

@@ -34,6 +34,9 @@ class Snapshot {
   size_t ListSlots(size_t position, std::span<const TableView* const> others,
                    std::vector<SlotNumber>& slots) const;
   size_t end() const { return view_.directory_size(); }
+  bool SharesPage(size_t position, const TableView& other) const {
+    return other.Page(FirstKeyAt(position)) == view_.directory[position];
+  }
 
   // About the most memory that a delta of this many records needs beside its rows, mostly for copies of
   // pages.

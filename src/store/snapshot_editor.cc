@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <optional>
 #include <utility>
 
+#include "base/cpu_pace.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -202,6 +204,45 @@ Status SnapshotEditor::Erase(uint64_t id) {
   if (own.bucket == nullptr) return Damaged();
   digest().Remove(id, RowIn(view().Slot(own)), view().row_bytes);
   IndexPage(view().Page(key)).Erase(own);
+  return {};
+}
+
+Status SnapshotEditor::LeaveClosedBlocks(const Moved& moved) {
+  std::vector<SlotNumber> slots;
+  for (size_t position = 0; position < base_->end(); slots.clear()) {
+    PaceBackgroundWork();
+    if (!IndexPage(base_->view().directory[position]).IsSound()) return Damaged();
+    position = base_->ListSlots(position, {}, slots);
+    for (const SlotNumber slot : slots) {
+      if (arena().IsClosed(slot)) SHEAF_TRY(MoveRow(slot, moved));
+    }
+  }
+  return {};
+}
+
+Status SnapshotEditor::MoveRow(SlotNumber from, const Moved& moved) {
+  const uint64_t id = IdIn(arena().Slot(from));
+  const uint64_t key = IndexKey(id, view().seed);
+  const auto slot_in = [&](const TableView& version) -> std::optional<SlotNumber> {
+    const Bucket::Entry entry = version.Locate(id, key);
+    if (entry.bucket == nullptr) return std::nullopt;
+    return entry.bucket->Slot(entry.number, version.mask);
+  };
+  SHEAF_TRY(OwnPage(key));
+  const Bucket::Entry own = view().Locate(id, key);
+  if (own.bucket == nullptr || own.bucket->Slot(own.number, view().mask) != from) return Damaged();
+  const auto sharer = std::find_if(moved.rbegin(), moved.rend(), [&](const auto& version) {
+    return slot_in(version.first->view()) == from;
+  });
+  std::optional<SlotNumber> to;
+  if (sharer != moved.rend()) {
+    to = slot_in(sharer->second->view());
+  } else if (arena().FreeSlots() > 0) {
+    to = arena().TakeSlot();
+    std::copy_n(arena().Slot(from), arena().stride(), arena().Slot(*to));
+  }
+  if (!to) return Damaged();
+  own.bucket->Set(own.number, view().mask.TagOf(key), *to);
   return {};
 }
 

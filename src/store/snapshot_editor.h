@@ -5,6 +5,8 @@
 #include <memory>
 #include <mutex>
 #include <span>
+#include <utility>
+#include <vector>
 
 #include "base/crew.h"
 #include "store/snapshot.h"
@@ -31,6 +33,11 @@ class SnapshotEditor {
   Status Put(uint64_t id, const std::byte* row);
   Status Erase(uint64_t id);
 
+  // Moves each row that lies in a closed block of the arena. A row that `moved`'s old versions have too goes
+  // where their new ones have it. Any other takes a free slot.
+  using Moved = std::vector<std::pair<const Snapshot*, Snapshot::Handle>>;
+  Status LeaveClosedBlocks(const Moved& moved);
+
   Digest& digest() { return snapshot_->digest_; }
   const TableView& view() const { return snapshot_->view_; }
 
@@ -43,6 +50,7 @@ class SnapshotEditor {
   Status IndexSlots(SlotNumber first, std::span<uint64_t> keys, size_t ways, Crew& crew);
   Status Fork(const Snapshot& base);
   Status ShortenTags();
+  Status MoveRow(SlotNumber from, const Moved& moved);
 
   Status SetDirectory(std::span<const PageRef> pages);
   void Point(uint64_t key, IndexPage page);

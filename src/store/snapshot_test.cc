@@ -82,7 +82,7 @@ void ExpectDifference(const Version& target, const Version& base) {
   Values differing;
   std::ranges::set_symmetric_difference(target.values, base.values,
                                         std::inserter(differing, differing.end()));
-  std::vector<uint64_t> ids = DifferingIds(*target.snapshot, base.snapshot.get());
+  std::vector<uint64_t> ids = *DifferingIds(*target.snapshot, base.snapshot.get());
   std::ranges::sort(ids);
   ASSERT_TRUE(std::ranges::equal(ids, differing, {}, {}, &Values::value_type::first));
 }

@@ -39,6 +39,8 @@ struct StoreUsage {
   uint64_t disk_bytes = 0;      // Segments, drafts' and lost lists' included.
   bool damaged = false;         // A file of a copy that is served has yet to be rewritten.
   bool check_due = false;       // A seal or upkeep has met damaged memory, so call CheckMemory.
+  bool sweep_overdue =
+      false;  // Dead rows will outstay their room or their time unless Maintain is called at full pace.
 };
 
 // What a load or a scrub found wrong.

@@ -4,7 +4,6 @@
 #include <cstring>
 #include <utility>
 
-#include "base/memory_ledger.h"
 #include "base/status.h"
 
 namespace sheaf {
@@ -12,23 +11,21 @@ namespace {
 
 // A sweep starts when the dead bytes are a quarter of the live ones, and aims at half of that.
 constexpr uint64_t kLivePerDeadByte = 4;
+constexpr uint64_t kLivePerOverdueByte = 3;
 constexpr uint64_t kLeastDeadBytes = uint64_t{64} << 10;
 // Tiny deltas waste few bytes, but each is a file.
 constexpr size_t kMostLayers = 32;
 constexpr size_t kLeastMergedLayers = 8;
 
-constexpr MemoryPart kMostCached{.most_bytes = size_t{32} << 20, .one_in = 64};
-constexpr size_t kSurveyBytesPerId = 32;  // As a step's work is counted.
-constexpr size_t kLeastBytesPerChunk = 4096;
-constexpr size_t kBytesPerIndexByte = 16;
-constexpr size_t kMostReaders = 2 * kMostLayers;
+constexpr size_t kLeastBytesPerChunk = 4096;  // As a step's work is counted.
 // A chain's deletes are checked against its parent's rows only if those take at most this many times the
 // bytes.
 constexpr uint64_t kParentPerDeleteByte = 256;
 
 // The chains count twice the rows that versions have in common, and the arenas count those of versions that
 // readers still hold. So each errs towards waiting.
-bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef>& segments) {
+bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef>& segments,
+                   uint64_t live_per_dead_byte = kLivePerDeadByte) {
   uint64_t live = 0;
   std::map<Arena*, uint64_t> arenas;  // With the bytes of a record.
   for (const TableState& state : states) {
@@ -44,7 +41,7 @@ bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef
   live = std::min(live, in_memory);
   uint64_t all = 0;
   for (const SegmentRef& segment : segments) all += segment.record_bytes();
-  return all >= live + std::max(live / kLivePerDeadByte, kLeastDeadBytes);
+  return all >= live + std::max(live / live_per_dead_byte, kLeastDeadBytes);
 }
 
 // How many of the last layers to merge. A layer is merged only with later ones that are together as large, or
@@ -76,7 +73,7 @@ Sweep::Plan Sweep::MakePlan(const HeldCopies& copies, const SweepGoal& goal) {
     layers = layers.last(LayersToMerge(layers));
     if (merged_bytes + BytesOf(layers) > goal.most_bytes) continue;
     merged_bytes += BytesOf(layers);
-    plan.walks.push_back({state.chain, state.chain.size() - layers.size()});
+    plan.walks.push_back({state.chain, state.chain.size() - layers.size(), state.content->digest()});
   }
   if (!plan.walks.empty()) return plan;
 
@@ -84,27 +81,37 @@ Sweep::Plan Sweep::MakePlan(const HeldCopies& copies, const SweepGoal& goal) {
   const std::set<SegmentRef> segments = SegmentsOf(copies);
   if (segments.empty() || (segments.begin()->number > goal.purge_through && !SeemsWasteful(states, segments)))
     return plan;
-  for (const TableState& state : states) plan.walks.push_back({state.chain, state.parent_layers});
+  for (const TableState& state : states)
+    plan.walks.push_back({state.chain, state.parent_layers, state.content->digest()});
   return plan;
 }
 
-Sweep::Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t seed)
+bool Sweep::IsOverdue(const HeldCopies& copies) {
+  return SeemsWasteful(FindStates(copies), SegmentsOf(copies), kLivePerOverdueByte);
+}
+
+Sweep::Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t scratch_bytes, uint64_t seed)
     : Compaction(env, segment_number),
       plan_(std::move(plan)),
+      scratch_bytes_(scratch_bytes),
       seed_(seed),
+      reader_(env),
       rows_(kChunkBytes + kMaxRowBytes) {
   for (const Plan::Walk& walk : plan_.walks) {
-    for (const Layer& layer : std::span(walk.chain).subspan(walk.first)) ++surveys_[layer].walks;
+    for (size_t depth = walk.first; depth < walk.chain.size(); ++depth) {
+      Survey& survey = surveys_[walk.chain[depth]];
+      const std::span<const Layer> base = std::span(walk.chain).first(depth);
+      if (survey.walks++ == 0) survey.base = base;
+      survey.has_one_base = survey.has_one_base && std::ranges::equal(base, survey.base);
+    }
   }
 }
 
-Sweep::~Sweep() { CloseReaders(); }
-
-void Sweep::CloseReaders() {
-  for (auto& [segment, reader] : readers_) reader.file().DropCache();
-  readers_.clear();
-  reader_ = nullptr;
-  cached_bytes_ = 0;
+std::set<uint64_t> Sweep::damaged_sources() const {
+  std::set<uint64_t> segments;
+  for (const Layer& layer : wrong_chain_) segments.insert(layer.segment.number);
+  if (const std::optional<uint64_t> segment = reader_.damaged_segment()) segments.insert(*segment);
+  return segments;
 }
 
 void Sweep::KeepTo(const std::set<SegmentRef>& segments) {
@@ -114,7 +121,7 @@ void Sweep::KeepTo(const std::set<SegmentRef>& segments) {
       if (!segments.contains(layer.segment)) gone_.insert(layer.segment);
     }
   }
-  if (gone_.size() > known) CloseReaders();  // An open file keeps its space.
+  if (gone_.size() > known) reader_.Close();
 }
 
 bool Sweep::HasGone(std::span<const Layer> layers) const {
@@ -123,6 +130,7 @@ bool Sweep::HasGone(std::span<const Layer> layers) const {
 
 void Sweep::SkipGroup() {
   at_ = {at_.group + 1};
+  share_.reset();
   seen_.reset();
   upserts_.clear();
   deletes_.clear();
@@ -138,14 +146,18 @@ uint64_t Sweep::RoomFound() const {
 }
 
 Result<bool> Sweep::Step() {
-  for (work_ = 0; work_ < kStepBytes; work_ += kLeastBytesPerChunk) {
+  for (size_t work = 0; work < kStepBytes; work += kLeastBytesPerChunk + reader_.TakeWork()) {
     if (!runs_ && at_.group == plan_.walks.size()) MakeRuns();
-    if (runs_ && at_.group == runs_->size()) {
+    if (claims_) {
+      if (claims_->empty()) return true;
+      SHEAF_ASSIGN(const bool is_checked, CheckChunk());
+      if (!is_checked) continue;
+      check_.reset();
+      claims_->erase(claims_->begin());
+    } else if (runs_ && at_.group == runs_->size()) {
       SHEAF_TRY(FinishSegment());
       ReplaceChains();
-      return true;
-    }
-    if (HasGone(runs_ ? (*runs_)[at_.group].layers : plan_.walks[at_.group].chain)) {
+    } else if (HasGone(runs_ ? (*runs_)[at_.group].layers : plan_.walks[at_.group].chain)) {
       SkipGroup();
     } else {
       SHEAF_TRY(runs_ ? CopyChunk() : SurveyChunk());
@@ -154,44 +166,10 @@ Result<bool> Sweep::Step() {
   return false;
 }
 
-Status Sweep::NoteRead(Status outcome) {
-  if (NeedsRewriting(outcome)) damaged_source_ = source_;
-  return outcome;
-}
-
-Result<const SegmentPart*> Sweep::Open(const Layer& layer) {
-  const SegmentRef& segment = layer.segment;
-  if (cached_bytes_ > kMostCached.bytes()) {
-    for (auto& [other, reader] : readers_) reader.file().DropCache();
-    cached_bytes_ = 0;
-  }
-  if (std::exchange(source_, segment.number) != segment.number && reader_ != nullptr) reader_->ReleaseRows();
-  if (!readers_.contains(segment)) {
-    if (readers_.size() == kMostReaders) CloseReaders();
-    Result<SegmentReader> reader = SegmentReader::Open(env(), segment);
-    SHEAF_TRY(NoteRead(reader.status()));
-    readers_.emplace(segment, *std::move(reader));
-    work_ += (segment.file_bytes - segment.index_offset) * kBytesPerIndexByte;
-  }
-  reader_ = &readers_.at(segment);
-  const auto part = reader_->index().parts.find(layer.part);
-  if (part == reader_->index().parts.end() || part->second.chunks.empty()) {
-    return NoteRead(Error(Code::kCorrupt, SegmentFileName(source_), " lacks its part '", layer.part, "'"));
-  }
-  return &part->second;
-}
-
-Result<std::span<const uint64_t>> Sweep::ReadIds(const Chunk& chunk) {
-  ids_.resize(chunk.ids());
-  SHEAF_TRY(NoteRead(reader_->ReadIds(chunk, ids_.data())));
-  return std::span<const uint64_t>(ids_);
-}
-
 // Moves past a chunk, in a group of this many layers. Returns whether that ends the group.
 bool Sweep::Advance(const SegmentPart& part, size_t layers) {
   const Chunk& chunk = part.chunks[at_.chunk++];
   at_.record += chunk.ids();
-  cached_bytes_ += chunk.bytes(part.row_bytes);
   if (at_.chunk < part.chunks.size()) return false;
   at_ = {at_.group, at_.layer + 1};
   if (at_.layer < layers) return false;
@@ -206,20 +184,28 @@ Status Sweep::SurveyChunk() {
   const size_t down = walk.chain.size() - walk.first;
   const bool descends = at_.layer < down;
   const size_t depth = descends ? walk.chain.size() - 1 - at_.layer : at_.layer - down;
-  SHEAF_ASSIGN(const SegmentPart* const part, Open(walk.chain[depth]));
-  if (at_.chunk == 0) {
-    if (at_.layer == 0) delete_bytes_ = 0;
-    if (at_.layer == 0 || at_.layer == down) seen_ = std::make_unique<IdSet>(seed_);
-    size_t records = 0;
-    for (const Chunk& chunk : part->chunks) records += chunk.ids();
-    if (descends) surveys_.at(walk.chain[depth]).live.resize(records);
-    seen_->Reserve(records);
+  if (!share_) {
+    SHEAF_ASSIGN(const uint64_t ids, reader_.CountIds(walk.chain));
+    share_.emplace(ids * IdSet::kBytesPerId, scratch_bytes_, seed_);
   }
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, ReadIds(part->chunks[at_.chunk]));
+  if (at_.chunk == 0 && (at_.layer == 0 || at_.layer == down)) {
+    if (descends) delete_bytes_ = 0;
+    SHEAF_ASSIGN(const uint64_t ids,
+                 reader_.CountIds(std::span(walk.chain).subspan(descends ? walk.first : 0)));
+    seen_.emplace(seed_, share_->MostOf(ids));
+  }
+  SHEAF_ASSIGN(const SegmentPart* const part, reader_.Open(walk.chain[depth]));
+  if (at_.chunk == 0 && descends) surveys_.at(walk.chain[depth]).live.resize(part->ids());
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(part->chunks[at_.chunk]));
   descends ? FindLive(*part, depth, ids) : FindIdleDeletes(*part, depth, ids);
   const bool turns = delete_bytes_ * kParentPerDeleteByte > BytesOf(std::span(walk.chain).first(walk.first));
-  if (Advance(*part, turns ? down + walk.chain.size() : down)) seen_.reset();
-  work_ += ids.size() * kSurveyBytesPerId;
+  if (!Advance(*part, turns ? down + walk.chain.size() : down)) return {};
+  seen_.reset();
+  if (share_->Next()) {
+    --at_.group;
+  } else {
+    share_.reset();
+  }
   return {};
 }
 
@@ -228,11 +214,12 @@ void Sweep::FindLive(const SegmentPart& part, size_t depth, std::span<const uint
   const size_t upserts = part.chunks[at_.chunk].upserts;
   for (size_t i = 0; i < ids.size(); ++i) {
     if (i + IdSet::kLookAhead < ids.size()) seen_->Expect(ids[i + IdSet::kLookAhead]);
+    if (!share_->Has(ids[i])) continue;
     const bool is_upsert = i < upserts;
     if (!seen_->Insert(ids[i]) || (!is_upsert && depth == 0) || survey.live[at_.record + i]) continue;
     survey.live[at_.record + i] = true;
     survey.live_bytes += sizeof(uint64_t) + (is_upsert ? part.row_bytes : 0);
-    if (!is_upsert) delete_bytes_ += sizeof(uint64_t);
+    if (!is_upsert) delete_bytes_ += sizeof(uint64_t) * share_->count();
   }
 }
 
@@ -240,11 +227,15 @@ void Sweep::FindLive(const SegmentPart& part, size_t depth, std::span<const uint
 void Sweep::FindIdleDeletes(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids) {
   const Plan::Walk& walk = plan_.walks[at_.group];
   const size_t upserts = part.chunks[at_.chunk].upserts;
-  seen_->InsertAll(ids.first(upserts));
+  for (size_t i = 0; i < upserts; ++i) {
+    if (i + IdSet::kLookAhead < upserts) seen_->Expect(ids[i + IdSet::kLookAhead]);
+    if (share_->Has(ids[i])) seen_->Insert(ids[i]);
+  }
   if (depth < walk.first) return;
   Survey& survey = surveys_.at(walk.chain[depth]);
+  if (!survey.has_one_base) return;  // What hides nothing here may in another chain.
   for (size_t i = upserts; i < ids.size(); ++i) {
-    if (!survey.live[at_.record + i] || seen_->Contains(ids[i])) continue;
+    if (!share_->Has(ids[i]) || !survey.live[at_.record + i] || seen_->Contains(ids[i])) continue;
     survey.live[at_.record + i] = false;
     survey.live_bytes -= sizeof(uint64_t);
   }
@@ -307,19 +298,18 @@ Status Sweep::CopyChunk() {
   const size_t number = at_.group;
   const Run& run = (*runs_)[number];
   const Layer& layer = run.layers[at_.layer];
-  SHEAF_ASSIGN(const SegmentPart* const part, Open(layer));
+  SHEAF_ASSIGN(const SegmentPart* const part, reader_.Open(layer));
   const Chunk& chunk = part->chunks[at_.chunk];
   const uint32_t row_bytes = part->row_bytes;
   if (surveys_.at(layer).live_bytes == 0)
     return Advance(*part, run.layers.size()) ? Flush(number, row_bytes) : Status();
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, ReadIds(chunk));
-  const Result<const std::byte*> rows = reader_->ReadRows(chunk, row_bytes);
-  SHEAF_TRY(NoteRead(rows.status()));
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(chunk));
+  SHEAF_ASSIGN(const std::byte* const rows, reader_.ReadRows(chunk));
   const std::vector<bool>& live = surveys_.at(layer).live;
   for (size_t i = 0; i < ids.size(); ++i) {
     if (!live[at_.record + i]) continue;
     if (i < chunk.upserts) {
-      std::memcpy(rows_.data() + upserts_.size() * row_bytes, *rows + i * row_bytes, row_bytes);
+      std::memcpy(rows_.data() + upserts_.size() * row_bytes, rows + i * row_bytes, row_bytes);
       upserts_.push_back(ids[i]);
     } else if (!run.starts_chain) {
       deletes_.push_back(ids[i]);
@@ -329,7 +319,6 @@ Status Sweep::CopyChunk() {
     }
   }
   if (Advance(*part, run.layers.size())) SHEAF_TRY(Flush(number, row_bytes));
-  work_ += chunk.bytes(row_bytes);
   return {};
 }
 
@@ -345,6 +334,7 @@ Status Sweep::Flush(size_t part, uint32_t row_bytes) {
 }
 
 void Sweep::ReplaceChains() {
+  claims_.emplace();
   std::map<Layer, size_t> run_of;
   for (size_t number = 0; number < runs_->size(); ++number) {
     for (const Layer& layer : (*runs_)[number].layers) run_of[layer] = number;
@@ -354,6 +344,7 @@ void Sweep::ReplaceChains() {
     const std::span<const Layer> surveyed = std::span(walk.chain).subspan(walk.first);
     if (std::ranges::none_of(surveyed, [&](const Layer& layer) { return run_of.contains(layer); })) continue;
     Chain chain = Translate({walk.chain.begin(), walk.chain.end() - std::ssize(surveyed)});
+    const size_t inherited = chain.size();
     for (const Layer& layer : surveyed) {
       const auto run = run_of.find(layer);
       if (run == run_of.end()) {
@@ -362,8 +353,24 @@ void Sweep::ReplaceChains() {
         AddLayer(run->second, chain);
       }
     }
+    const auto [removed, added] = std::ranges::mismatch(surveyed, std::span(chain).subspan(inherited));
+    (*claims_)[walk.chain] = {chain, walk.digest, {removed, surveyed.end()}, {added, std::span(chain).end()}};
     Replace(walk.chain, std::move(chain));
   }
+}
+
+// Returns whether the first claim is settled.
+Result<bool> Sweep::CheckChunk() {
+  const auto& [old_chain, claim] = *claims_->begin();
+  if (HasGone(old_chain)) {
+    Forget(old_chain);
+    return true;
+  }
+  if (!check_) check_.emplace(reader_, claim, scratch_bytes_, seed_);
+  SHEAF_ASSIGN(const ChainCheck::Verdict verdict, check_->Step());
+  if (verdict != ChainCheck::Verdict::kWrong) return verdict == ChainCheck::Verdict::kRight;
+  wrong_chain_ = old_chain;
+  return Error(Code::kCorrupt, "a compaction's rows did not match their digest, so it was discarded");
 }
 
 }  // namespace sheaf

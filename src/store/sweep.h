@@ -9,8 +9,8 @@
 #include <set>
 #include <vector>
 
+#include "store/chain_check.h"
 #include "store/compaction.h"
-#include "store/id_set.h"
 #include "store/table_states.h"
 
 namespace sheaf {
@@ -21,10 +21,10 @@ struct SweepGoal {
 };
 
 // A record is dead if every chain with its layer has a newer record of the ID, and a delete also if no older
-// layer has a row for it to hide. A sweep first surveys the
-// layers' IDs to find the live ones, then chooses the segments with the largest dead share, and copies their
-// live records. So it costs in proportion to what deltas have changed, and the disk holds little more than
-// twice what is live. It reads only files, so damaged memory cannot reach the disk.
+// layer of any of them has a row for it to hide. A sweep first surveys the layers' IDs to find the live ones,
+// then chooses the segments with the largest dead share, copies their live records, and checks each new
+// chain. So the disk holds little more than twice what is live. It reads only files, so damaged memory cannot
+// reach the disk.
 class Sweep final : public Compaction {
  public:
   struct Plan {
@@ -32,6 +32,7 @@ class Sweep final : public Compaction {
     struct Walk {
       Chain chain;
       size_t first = 0;
+      Digest digest;
     };
     std::vector<Walk> walks;  // Parents come first. None means that there is nothing to do.
     bool merges_all = false;  // The aim is fewer layers, not space.
@@ -41,14 +42,18 @@ class Sweep final : public Compaction {
   // Cheap, and reads no file.
   static Plan MakePlan(const HeldCopies& copies, const SweepGoal& goal);
 
-  // `seed` is unknown to whoever chooses IDs.
-  Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t seed);
-  ~Sweep() override;
+  // Whether so much is dead that sweeps must not give way to other work. As cheap.
+  static bool IsOverdue(const HeldCopies& copies);
+
+  // `scratch_bytes` and `seed` are as for an IdShare.
+  Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t scratch_bytes, uint64_t seed);
 
   Result<bool> Step() override;
 
-  // The segment that made a step fail, by being damaged or unreadable.
-  std::optional<uint64_t> damaged_source() const { return damaged_source_; }
+  // What made a step fail, and must be rewritten from memory: a segment that is damaged or unreadable, or all
+  // those of a chain whose replacement failed its check.
+  std::set<uint64_t> damaged_sources() const;
+  bool failed_check() const { return !wrong_chain_.empty(); }
 
   // Call it before each step, with the segments that copies use. It gives up the chains that need any other,
   // since no copy has them any more, and goes on with the rest.
@@ -62,6 +67,9 @@ class Sweep final : public Compaction {
     std::vector<bool> live;  // For each record, in the order of the chunks.
     uint64_t live_bytes = 0;
     size_t walks = 0;
+    // What lies below it. A copy that was set aside during a sweep returns with other layers there.
+    std::span<const Layer> base;
+    bool has_one_base = true;
   };
 
   // Neighbouring layers that become one part of the new segment. Its number is the run's.
@@ -78,14 +86,10 @@ class Sweep final : public Compaction {
     size_t record = 0;
   };
 
-  Status NoteRead(Status outcome);
-  Result<const SegmentPart*> Open(const Layer& layer);
-  Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk);
   bool Advance(const SegmentPart& part, size_t layers);
 
   bool HasGone(std::span<const Layer> layers) const;
   void SkipGroup();
-  void CloseReaders();
 
   Status SurveyChunk();
   void FindLive(const SegmentPart& part, size_t depth, std::span<const uint64_t> ids);
@@ -95,24 +99,26 @@ class Sweep final : public Compaction {
   Status CopyChunk();
   Status Flush(size_t part, uint32_t row_bytes);
   void ReplaceChains();
+  Result<bool> CheckChunk();
 
   Plan plan_;
+  uint64_t scratch_bytes_;
   uint64_t seed_;
   std::map<Layer, Survey> surveys_;
   std::optional<std::vector<Run>> runs_;  // Once the survey is complete.
   Cursor at_;
 
   std::set<SegmentRef> gone_;
-  size_t work_ = 0;  // In this step, counted in bytes.
 
-  std::map<SegmentRef, SegmentReader> readers_;  // A segment may have layers of thousands of tables.
-  SegmentReader* reader_ = nullptr;              // Of `source_`.
-  uint64_t source_ = 0;
-  std::optional<uint64_t> damaged_source_;
-  uint64_t cached_bytes_ = 0;
-  std::vector<uint64_t> ids_;
-  std::unique_ptr<IdSet> seen_;  // In the current walk, since it began or turned.
-  uint64_t delete_bytes_ = 0;    // Of the live deletes that it has met.
+  LayerReader reader_;
+  std::optional<IdShare> share_;  // The current walk is made once for each.
+  std::optional<IdSet> seen_;     // Since it began or turned.
+  uint64_t delete_bytes_ = 0;     // Of the live deletes that it has met, for all shares as for this one.
+
+  // Once the segment is finished: the new chains that are yet to be checked, by the old.
+  std::optional<std::map<Chain, ChainCheck::Claim>> claims_;
+  std::optional<ChainCheck> check_;  // Of the first.
+  Chain wrong_chain_;
 
   // The next chunk.
   std::vector<uint64_t> upserts_;

@@ -4,8 +4,8 @@
 #include <cstring>
 #include <limits>
 
-#include "base/cpu_pace.h"
 #include "base/status.h"
+#include "store/id_share.h"
 #include "store/snapshot_editor.h"
 
 namespace sheaf {
@@ -28,40 +28,33 @@ struct Run {
 };
 
 // The records of some layers, newest layer first. The first record with an ID decides what happens to it.
-// The IDs are held only until that is decided, and take less memory than the slots and the index will. Rows
-// go from the page cache straight to their slots.
+// The IDs are held only until that is decided, and a share at a time. Rows go from the page cache straight to
+// their slots.
 class Records {
  public:
   Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict, uint64_t seed)
       : tally_(tally), conflict_(conflict), seed_(seed) {}
 
-  void AddLayer(const Layer& layer, const SegmentShelf::OpenLayer& opened) {
+  // Returns how many upserts it has.
+  uint64_t AddLayer(const Layer& layer, const SegmentShelf::OpenLayer& opened) {
+    uint64_t upserts = 0;
     for (const Chunk& chunk : opened.part->chunks) {
       runs_.push_back({&layer, opened.reader, &chunk, count_});
       count_ += chunk.ids();
+      upserts += chunk.upserts;
     }
+    return upserts;
   }
 
-  Status ReadIds() {
+  Status Decide(uint64_t scratch_bytes) {
     if (count_ > 2 * kMaxRowsPerTable) {
       return Error(Code::kTooLarge, "a node takes at most ", 2 * kMaxRowsPerTable, " records of one table");
     }
-    ids_.resize(count_);
     fates_.assign(count_, Fate::kUpsert);
-    for (const Run& run : runs_) SHEAF_TRY(run.reader->ReadIds(*run.chunk, ids_.data() + run.first));
-    return {};
-  }
-
-  Status Decide() {
-    firsts_.assign(count_ + count_ / 2 + 1, kNone);
-    const Layer* layer = nullptr;
-    size_t layer_start = 0;
-    for (const Run& run : runs_) {
-      if (std::exchange(layer, run.layer) != run.layer) layer_start = run.first;
-      PaceBackgroundWork();
-      SHEAF_TRY(DecideRun(run, layer_start));
-    }
+    IdShare share(count_ * kBytesPerId, scratch_bytes, seed_);
+    for (bool more = true; more; more = share.Next()) SHEAF_TRY(DecideShare(share));
     ids_ = std::vector<uint64_t>();
+    is_deleted_ = std::vector<bool>();
     firsts_ = std::vector<uint32_t>();
     return {};
   }
@@ -85,6 +78,7 @@ class Records {
 
  private:
   static constexpr uint32_t kNone = std::numeric_limits<uint32_t>::max();
+  static constexpr size_t kBytesPerId = 14;
 
   static Status ReadIdsOf(const Run& run, std::vector<uint64_t>& ids) {
     ids.resize(run.chunk->ids());
@@ -124,23 +118,43 @@ class Records {
     return place;
   }
 
-  Status DecideRun(const Run& run, size_t layer_start) {
-    for (size_t i = run.first; i < run.first + run.chunk->ids(); ++i) {
-      if (i + TableView::kLookAhead < count_) Prefetch(&firsts_[HomeOf(ids_[i + TableView::kLookAhead])]);
-      const Fate kind = i - run.first < run.chunk->upserts ? Fate::kUpsert : Fate::kDelete;
-      uint32_t& first = firsts_[PlaceOf(ids_[i])];
-      if (first == kNone) {
-        first = static_cast<uint32_t>(i);
-        fates_[i] = kind;
-      } else if (first < layer_start) {
-        fates_[i] = Fate::kIgnored;
-      } else if (fates_[first] != kind) {
-        return Refuse(run, ids_[i], "is both upserted and deleted");
-      } else {
-        fates_[i] = kind == Fate::kUpsert ? Fate::kRepeat : Fate::kIgnored;
+  Status DecideShare(const IdShare& share) {
+    const size_t most = share.MostOf(count_);
+    ids_.clear();
+    ids_.reserve(most);
+    is_deleted_.clear();
+    firsts_.assign(most + most / 2 + 1, kNone);
+    const Layer* layer = nullptr;
+    size_t layer_start = 0;
+    std::vector<uint64_t> ids;
+    for (const Run& run : runs_) {
+      if (std::exchange(layer, run.layer) != run.layer) layer_start = ids_.size();
+      SHEAF_TRY(ReadIdsOf(run, ids));
+      for (size_t i = 0; i < ids.size(); ++i) {
+        if (i + TableView::kLookAhead < ids.size())
+          Prefetch(&firsts_[HomeOf(ids[i + TableView::kLookAhead])]);
+        if (share.Has(ids[i]) && !DecideRecord(run, i, ids[i], layer_start))
+          return Refuse(run, ids[i], "is both upserted and deleted");
       }
     }
     return {};
+  }
+
+  // Returns false if the layer, whose IDs begin at `layer_start` in `ids_`, disagrees with itself.
+  bool DecideRecord(const Run& run, size_t position, uint64_t id, size_t layer_start) {
+    const bool is_delete = position >= run.chunk->upserts;
+    Fate& fate = fates_[run.first + position];
+    uint32_t& first = firsts_[PlaceOf(id)];
+    if (first != kNone) {
+      fate = first < layer_start || is_delete ? Fate::kIgnored : Fate::kRepeat;
+      return first < layer_start || is_deleted_[first] == is_delete;
+    }
+    first = static_cast<uint32_t>(ids_.size());
+    ids_.push_back(id);
+    is_deleted_.push_back(is_delete);
+    SHEAF_CHECK(ids_.size() < firsts_.size());
+    fate = is_delete ? Fate::kDelete : Fate::kUpsert;
+    return true;
   }
 
   static const std::string& WriterOf(const Run& run) {
@@ -165,9 +179,10 @@ class Records {
   uint64_t seed_;
   std::vector<Run> runs_;
   size_t count_ = 0;
-  std::vector<uint64_t> ids_;
   std::vector<Fate> fates_;
-  std::vector<uint32_t> firsts_;  // An open-addressed set of the first record with each ID.
+  std::vector<uint64_t> ids_;     // The share's, each once, in the order of their first records.
+  std::vector<bool> is_deleted_;  // By those records.
+  std::vector<uint32_t> firsts_;  // An open-addressed set of positions in `ids_`.
 };
 
 }  // namespace
@@ -176,13 +191,15 @@ Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot*
                                              std::span<const Layer> layers,
                                              const std::optional<Digest>& tally, const Snapshot* host) {
   Records records(tally, conflict_, heap_.index_seed());
+  uint64_t most_upserts = 0;
   for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
     SHEAF_ASSIGN(const SegmentShelf::OpenLayer opened, shelf_.Open(*layer, row_bytes));
     shelf_.Expect(opened);
-    records.AddLayer(*layer, opened);
+    most_upserts = std::max(most_upserts, records.AddLayer(*layer, opened));
   }
-  SHEAF_TRY(records.ReadIds());
-  SHEAF_TRY(records.Decide());
+  // Until a new arena takes its memory, the IDs can have that.
+  const uint64_t idle_bytes = base == nullptr && host == nullptr ? MemoryForRows(most_upserts, row_bytes) : 0;
+  SHEAF_TRY(records.Decide(heap_.scratch_bytes() + idle_bytes));
   upserts_ = records.upserts();
   SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, upserts_, host));
   SHEAF_TRY(records.ApplyTo(editor, room_));

@@ -15,12 +15,11 @@ constexpr uint64_t kTableBytesPerIdByte = 6;
 // Takes a table's layers, newest first, and stages each row that no newer layer has replaced or deleted.
 class TableStreamer::Pass {
  public:
-  Pass(TableStreamer& streamer, StagedTable& staged)
-      : streamer_(streamer), staged_(staged), newer_(streamer.heap_.index_seed()) {}
+  Pass(TableStreamer& streamer, StagedTable& staged, size_t later_ids)
+      : streamer_(streamer), staged_(staged), newer_(streamer.heap_.index_seed(), later_ids) {}
 
   // Fails with kConflict if there are too many rows.
-  Status Run(std::span<const SegmentShelf::OpenLayer> layers, size_t later_ids) {
-    if (later_ids > 0) newer_.Reserve(later_ids);
+  Status Run(std::span<const SegmentShelf::OpenLayer> layers) {
     for (size_t depth = layers.size(); depth-- > 0;) {
       const std::vector<Stretch> stretches = StretchesOf(*layers[depth].part);
       std::vector<std::vector<uint64_t>> ids(depth > 0 ? stretches.size() : 0);
@@ -97,7 +96,7 @@ Result<Snapshot::Handle> TableStreamer::Load(const Chain& chain, const CopyTable
     return Snapshot::Handle();
 
   SHEAF_ASSIGN(StagedTable staged, StagedTable::Create(heap_, {table.name, table.row_bytes, rows, rows}));
-  const Status status = Pass(*this, staged).Run(layers, later_ids);
+  const Status status = Pass(*this, staged, later_ids).Run(layers);
   if (status.code() == Code::kConflict) return Snapshot::Handle();
   SHEAF_TRY(status);
   return std::move(staged).Finish(heap_, table.digest, crew_);

@@ -6,7 +6,8 @@
 // a row. journal/a-small-index.md has the measurements.
 //
 // A slot has a CRC, a bucket 16 bits of parity, and each other thing on that path one. So a flipped bit
-// anywhere on it is noticed before it is used. A change keeps a failing check failing.
+// anywhere on it is noticed before it is used. No CRC vouches for a miss, so that also checks a code which
+// any two flipped bits of the bucket break. A change keeps a failing check failing.
 #pragma once
 
 #ifdef __SSE2__
@@ -113,11 +114,32 @@ struct alignas(kCacheLineBytes) Bucket {
     return bucket;
   }
 
-  [[gnu::always_inline]] bool IsSound() const {
+  [[gnu::always_inline]] bool HasSoundParity() const {
     uint64_t sum = XorOfWords(*this);
     sum ^= sum >> 32;
     return static_cast<uint16_t>(sum ^ sum >> 16) == kSoundSum;
   }
+
+  // Parity misses the same bit of two words. So each word has a code of its own, and the bucket keeps the
+  // exclusive or of the codes of those with an odd number of ones. A code has an even number of ones, so that
+  // none looks like a flip in that sum. The word that keeps the parity has none.
+  static constexpr uint16_t kCodeBits = 63;
+  static uint16_t CodeOf(uint32_t word) { return WithEvenOnes(word ^ kEntries); }
+  static uint16_t WithEvenOnes(uint32_t five_bits) { return five_bits | (IsOdd(five_bits) ? 32 : 0); }
+
+  [[gnu::always_inline]] bool HasSoundCode() const {
+    auto four = std::bit_cast<std::array<uint64_t, 8>>(*this);  // Words at a time.
+    four[7] &= ~(uint64_t{kCodeBits} << 48);
+    const uint64_t later = four[4] ^ four[5] ^ four[6] ^ four[7];
+    const uint64_t all = four[0] ^ four[1] ^ four[2] ^ four[3] ^ later;
+    const auto bit = [](uint64_t words, uint32_t value) { return IsOdd(words) ? value : 0; };
+    const uint32_t sum = bit(all & 0x0000'ffff'0000'ffff, 1) | bit(all & 0xffff'ffff, 2) |
+                         bit(four[0] ^ four[2] ^ four[4] ^ four[6], 4) |
+                         bit(four[0] ^ four[1] ^ four[4] ^ four[5], 8) | bit(later, 16);
+    return WithEvenOnes(sum) == (places.back() & kCodeBits);
+  }
+
+  bool IsSound() const { return HasSoundParity() && HasSoundCode(); }
 
   // Bit e is set if these bits of entry e's label are the tag.
   uint32_t PortableMatches(uint16_t tag, uint16_t bits) const {
@@ -157,16 +179,21 @@ struct alignas(kCacheLineBytes) Bucket {
     Change(places[entry], slot % kExtentSlots);
   }
   void Change(uint16_t& word, uint16_t value) {
-    labels.back() ^= word ^ value;
+    const auto number =
+        (reinterpret_cast<std::byte*>(&word) - reinterpret_cast<std::byte*>(this)) / sizeof word;
+    const uint16_t code = IsOdd(word ^ value) ? CodeOf(number) : 0;
+    labels.back() ^= word ^ value ^ code;
     word = value;
+    places.back() ^= code;
   }
 
-  bool WasPassed() const { return places.back() != 0; }
-  bool WasPassedBy(uint64_t key) const { return (places.back() >> key % 16 & 1) != 0; }
-  void NotePassedBy(uint64_t key) { Change(places.back(), places.back() | 1U << key % 16); }
+  static uint16_t MarkOf(uint64_t key) { return (kCodeBits + 1) << (key % 64 * 10 / 64); }
+  bool WasPassed() const { return places.back() > kCodeBits; }
+  bool WasPassedBy(uint64_t key) const { return (places.back() & MarkOf(key)) != 0; }
+  void NotePassedBy(uint64_t key) { Change(places.back(), places.back() | MarkOf(key)); }
 
   std::array<uint16_t, kEntries + 1> labels;  // The last keeps the bucket sound.
-  std::array<uint16_t, kEntries + 1> places;  // In the extents. The last holds the marks.
+  std::array<uint16_t, kEntries + 1> places;  // In the extents. The last holds the marks and the code.
 };
 static_assert(sizeof(Bucket) == kCacheLineBytes && std::endian::native == std::endian::little);
 
@@ -228,13 +255,14 @@ struct alignas(kCacheLineBytes / 2) TableView {
     if (!page.IsSound()) return {.damaged = true};
     Bucket* bucket = page.Home(key);
     for (uint32_t left = page.buckets(); left > 0; --left, bucket = page.After(bucket)) {
-      if (!bucket->IsSound()) return {.damaged = true};
+      if (!bucket->HasSoundParity()) return {.damaged = true};
       for (uint32_t matches = bucket->Matches(mask.TagOf(key), mask.bits()); matches != 0;
            matches &= matches - 1) {
         const uint32_t number = std::countr_zero(matches);
         if (!extents[mask.ExtentOf(bucket->labels[number])].IsSound()) return {.damaged = true};
         if (is_wanted(Bucket::Entry{bucket, number})) return {bucket, number};
       }
+      if (!bucket->HasSoundCode()) return {.damaged = true};
       if (!bucket->WasPassedBy(key)) break;
     }
     return {};

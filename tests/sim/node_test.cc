@@ -920,12 +920,11 @@ TEST_F(TwoTableRepairTest, PatchesEachTableOnTheCopyThatIsNearestToIt) {
   ExpectRepairToFetch(402);
 }
 
-// Its peer holds 286 rows.
-TEST_F(TwoTableRepairTest, KnownGapFetchesATableWholeIfADeltaHasChangedMostOfIt) {
+TEST_F(TwoTableRepairTest, HoldsNoMoreRowsThanItsPeerThoughADeltaHasChangedMostOfThem) {
   ASSERT_OK(source_.Publish(1, 0, {{"table", Whole(1)}, {"table2", Whole(2)}}));
   ASSERT_OK(source_.Publish(
       2, 1, {{"table", store_test::Fill(TableAction::kPatch, 7, 85, 8)}, {"table2", OneRow(6)}}));
-  ExpectRepairToFetch(301);
+  ExpectRepairToFetch(286);
 }
 
 TEST_F(TwoTableRepairTest, PatchesAHeldDeltaOnItsParent) {

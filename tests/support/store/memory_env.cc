@@ -46,7 +46,9 @@ class MemoryEnv::Writer final : public WritableFile {
 class MemoryEnv::Reader final : public ReadableFile {
  public:
   Reader(MemoryEnv& env, std::string name, std::shared_ptr<Inode> inode)
-      : env_(env), name_(std::move(name)), inode_(std::move(inode)) {}
+      : token(env.reader_token_), env_(env), name_(std::move(name)), inode_(std::move(inode)) {}
+
+  const std::shared_ptr<bool> token;
 
   Status Read(uint64_t offset, size_t size, void* out) override {
     if (env_.on_read) env_.on_read();
@@ -114,7 +116,13 @@ Result<std::unique_ptr<ReadableFile>> MemoryEnv::Open(const std::string& name) {
   if (fail_opens_) return Error(Code::kOverloaded, "cannot open ", name);
   const auto found = folder_.find(name);
   if (found == folder_.end()) return Error(Code::kNotFound, "there is no file ", name);
+  most_open_files_ = std::max<size_t>(most_open_files_, reader_token_.use_count());
   return {std::make_unique<Reader>(*this, name, found->second)};
+}
+
+size_t MemoryEnv::MostOpenFiles() const {
+  const std::scoped_lock lock(mutex_);
+  return most_open_files_;
 }
 
 Result<std::vector<std::string>> MemoryEnv::List() {

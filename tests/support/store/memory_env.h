@@ -68,6 +68,9 @@ class MemoryEnv final : public Env {
 
   uint64_t TotalBytes() const;
 
+  // The most files that have been open for reading at once.
+  size_t MostOpenFiles() const;
+
  private:
   struct Inode {
     std::string content;
@@ -104,6 +107,8 @@ class MemoryEnv final : public Env {
   std::optional<Code> fail_once_;
   bool fail_syncs_ = false;
   bool fail_opens_ = false;
+  std::shared_ptr<bool> reader_token_ = std::make_shared<bool>();  // Each reader shares it.
+  size_t most_open_files_ = 0;
 };
 
 }  // namespace sheaf

@@ -1,0 +1,54 @@
+// The reads of a job that goes over many layers in small steps.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "store/copy_list.h"
+
+namespace sheaf {
+
+// It keeps few files open, and little of them in the page cache.
+class LayerReader {
+ public:
+  explicit LayerReader(Env& env) : files_(env) {}
+  LayerReader(const LayerReader&) = delete;
+  LayerReader& operator=(const LayerReader&) = delete;
+  ~LayerReader() { Close(); }
+
+  // The part, which has chunks. It is valid until the next Open, CountIds or Close.
+  Result<const SegmentPart*> Open(const Layer& layer);
+  Result<uint64_t> CountIds(std::span<const Layer> layers);
+
+  // Of a chunk of that part. Each result is valid until the next of its kind.
+  Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk);
+  Result<const std::byte*> ReadRows(const Chunk& chunk);
+
+  // An open file keeps its space.
+  void Close();
+
+  // What the reads since the last call have cost, counted in bytes.
+  uint64_t TakeWork() { return std::exchange(work_, 0); }
+
+  // The segment that made a call fail, by being damaged or unreadable.
+  std::optional<uint64_t> damaged_segment() const { return damaged_segment_; }
+
+ private:
+  Status NoteRead(Status outcome);
+
+  FilePool files_;
+  std::map<SegmentRef, SegmentReader> readers_;  // A segment may have layers of thousands of tables.
+  SegmentReader* reader_ = nullptr;              // Of `segment_`.
+  uint64_t segment_ = 0;
+  std::optional<uint64_t> damaged_segment_;
+  uint64_t cached_bytes_ = 0;
+  uint32_t row_bytes_ = 0;  // Of the open part.
+  uint64_t work_ = 0;
+  std::vector<uint64_t> ids_;
+};
+
+}  // namespace sheaf
