@@ -6,6 +6,7 @@
 
 #include "control/input_records.h"
 #include "control/input_rules.h"
+#include "control/recovery.h"
 
 namespace sheaf {
 namespace {
@@ -307,7 +308,8 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
                                  ? catalog.resumed_at != 0 || catalog.stamp.published != 0
                                  : old.digest != table.digest || old.overtook || old.rolled_back ||
                                        old.changed_in < catalog.resumed_at;
-      table.overtook = written && (old.changed_in > draft.began_at || (draft.terms.is_export && goes_back));
+      const bool is_backup = draft.terms.is_export || (found == before.end() && ReplacesLostCluster(catalog));
+      table.overtook = written && (old.changed_in > draft.began_at || (is_backup && goes_back));
     }
   }
 }

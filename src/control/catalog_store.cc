@@ -4,6 +4,7 @@
 #include <charconv>
 #include <utility>
 
+#include "base/log.h"
 #include "base/record_tree.h"
 
 namespace sheaf {
@@ -86,6 +87,7 @@ Status CatalogStore::Win(const std::string& controller, const std::string& clust
   // From here on, no earlier leader's write can land.
   if (claimed.ok()) claimed = Read(cluster_name);
   if (!claimed.ok()) Resign();
+  if (!damage_.ok()) LogWarning("the catalog will be rebuilt from the shard nodes: ", damage_);
   return claimed;
 }
 
@@ -112,7 +114,13 @@ Status CatalogStore::Read(const std::string& cluster_name) {
   }
   if (head == nullptr) return {};
   catalog_revision_ = head->mod_revision;
-  SHEAF_ASSIGN(Catalog catalog, ReadRecords(head->value, records_));
+  Result<Catalog> read = ReadRecords(head->value, records_);
+  // The witnesses have all that it held, so it counts as erased.
+  if (read.status().code() == Code::kCorrupt) {
+    damage_ = read.status();
+    return {};
+  }
+  SHEAF_ASSIGN(Catalog catalog, std::move(read));
   if (catalog.cluster().Contradicts({cluster_name, {}})) {
     return Error(Code::kInvalidArgument, "etcd holds the catalog of cluster ", catalog.cluster_name,
                  ", and this controller is configured for ", cluster_name);
@@ -124,6 +132,7 @@ Status CatalogStore::Read(const std::string& cluster_name) {
 Result<std::shared_ptr<const Catalog>> CatalogStore::Peek(KvStore& kv) {
   CatalogStore store(kv, kNoLease);
   SHEAF_TRY(store.Read(""));
+  SHEAF_TRY(store.damage_);
   return store.found_.catalog;
 }
 

@@ -85,6 +85,7 @@ class CatalogStore {
   std::map<uint64_t, std::string> records_;  // all that etcd has
   size_t uncompacted_bytes_ = 0;
   EtcdRecord found_;
+  Status damage_;  // of the catalog that it did not find
 };
 
 }  // namespace sheaf

@@ -66,15 +66,17 @@ TEST(CatalogStore, AMissingRecordIsDamageAndNotAnEmptyEtcd) {
   EXPECT_THAT(CatalogStore::Peek(etcd), FailsWith(Code::kCorrupt, "is missing"));
 }
 
-TEST(CatalogStore, KnownGapNobodyLeadsThenUntilEtcdIsErased) {
+TEST(CatalogStore, ALeaderThenGoesOnAsIfEtcdWereErased) {
   FakeKvStore etcd;
   CatalogStore first = *CatalogStore::Campaign(etcd, "first");
   ASSERT_TRUE(first.Save(WithSpares(50, 'a')).ok());
   first.Resign();
   etcd.Commit({.deletes = {etcd.List("/sheaf/catalog/")->entries.front().key}});
-  EXPECT_THAT(CatalogStore::Campaign(etcd, "second"), FailsWith(Code::kCorrupt, "is missing"));
-  etcd.Restore({});
-  EXPECT_TRUE(CatalogStore::Campaign(etcd, "second").ok());
+  Result<CatalogStore> second = CatalogStore::Campaign(etcd, "second");
+  ASSERT_TRUE(second.ok());
+  EXPECT_EQ(second->found().catalog, nullptr);
+  ASSERT_TRUE(second->Save(WithSpares(50, 'a')).ok());
+  EXPECT_TRUE(TextOf({1, *CatalogStore::Peek(etcd)}) == TextOf(WithSpares(50, 'a')));
 }
 
 TEST(CatalogStore, ACatalogThatFormat2StoredAsOneValueIsReadAndReplaced) {

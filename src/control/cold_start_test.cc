@@ -149,6 +149,40 @@ TEST(ColdStartBeforeAnyVersion, MovesTheNumberUnlessItIs1) {
   }
 }
 
+TEST_F(ColdStart, WithoutEtcdItCountsAsARestore) {
+  const Moment moment = Snapshot();
+  ASSERT_THAT(Patch("lost"), IsVersion(2));
+  StartFrom({moment.nodes, KvRange()});
+  EXPECT_THAT(Patch("delta"), NeedsBase());
+  EXPECT_TRUE(Patch("delta", 1).ok());
+}
+
+TEST_F(ColdStart, MachinesThatResumeFromSnapshotsOfTheirMemoryGiveNoNumberAgain) {
+  const Moment moment = Snapshot();
+  ASSERT_THAT(Publish(Replace("lost")), IsVersion(2));
+  etcd.Restore(moment.etcd);
+  Elect();
+  for (auto& [name, node] : nodes) {
+    node = moment.nodes.at(name);
+    node.waiting = false;
+    node.leapt_unix_s = kNoonS + 600;
+  }
+  SetClocks(kNoonS + 600);
+  const uint64_t next = *Publish(Replace("other"));
+  EXPECT_THAT(next, IsByClock());
+  EXPECT_THAT(Publish(Replace("next")), IsVersion(next + 1));
+}
+
+TEST(ColdStartBeforeAnyVersion, MovesEvenThatOneIfEtcdIsLostToo) {
+  TestCluster cluster(1);
+  ASSERT_TRUE(cluster.Call<KeepVersions>(kKeepVersions, KeepVersions{5}).ok());
+  cluster.Run(2s);
+  for (const auto& [name, node] : cluster.nodes) cluster.Restart(name);
+  cluster.etcd.Restore({});
+  cluster.Elect();
+  EXPECT_GT(*cluster.Publish(TestCluster::Replace("one")), 1U);
+}
+
 TEST(ColdStartBeforeAnyVersion, MovesEvenThatOneIfAReaderHasHadAVersionOfThisCluster) {
   for (const bool is_ours : {false, true}) {
     TestCluster cluster(1);

@@ -62,6 +62,7 @@ Status CommandCalls::Command(const Request& request, const std::function<Status(
 Status CommandCalls::OnInit(Init request, const Leader::Reply& reply) {
   SHEAF_TRY(CheckWholeScope());
   if (!state_.MayEdit()) {
+    if (request.restore) SHEAF_TRY(proof_.ForgetAbsentCluster());
     if (term_.in_force && !WasDone(*term_.in_force, request.ticket)) SHEAF_TRY(CheckBlank(*term_.in_force));
     return {Code::kNotLeader, state_.WhyNotReady()};
   }

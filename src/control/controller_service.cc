@@ -17,6 +17,8 @@ namespace {
 
 // Ticks that are closer than this would each handle a few heartbeats of a burst, and each look at every node.
 constexpr Duration kShortestTick = 2ms;
+// From one tick to the next, with room for a busy machine.
+constexpr Duration kWordLasts = 500ms;
 constexpr Duration kMetricsInterval = 1s;
 constexpr Duration kSampleInterval = 5s;  // so that `status` can say when a rebalance would pay
 constexpr Duration kSampleTimeout = 500ms;
@@ -243,10 +245,12 @@ void ControllerService::ScheduleTick() {
 }
 
 void ControllerService::Tick() {
+  const Time began = LeaseNow();
   leader_->SetLeaseEnd(leadership_->lease_end());
   leader_->Tick(Now(), UnixSeconds());
   if (auto write = leader_->TakeWrite()) leadership_->Save(*std::move(write));
   SetFounding({.founding = leader_->founding(), .ancestors = leader_->ancestors()});
+  security_.identity().SetLeaseEnd(leader_->Vouches() ? began + kWordLasts : Time::min());
   last_tick_ = Now();
   if (last_tick_ - last_hurry_ >= kHurryInterval) HurryRouters();
   if (last_tick_ - last_checks_ >= Leader::kTickInterval) CheckAddresses();

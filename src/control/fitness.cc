@@ -78,12 +78,13 @@ void DropForeignStrays(const Uid& founding, ControllerNote& note) {
   }
 }
 
-std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof) {
+std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof, bool save_is_undelivered) {
   if (term.fleet.Age() < kStrayAfter) return std::nullopt;
   const auto own = std::ranges::find(term.controllers, term.options.name, &ControllerNote::name);
   for (const ControllerNote& other : term.controllers) {
     if (other.name == term.options.name) continue;
     if (own != term.controllers.end() && own->unfit && !other.unfit) return "its clock is wrong";
+    if (save_is_undelivered) return "the witnesses report, but its saves do not reach them";
     const auto unheard = std::ranges::find_if(
         other.strays, [&](const std::string& name) { return term.fleet.SilentFor(name) >= kStrayAfter; });
     if (unheard != other.strays.end() && (!has_proof || LacksReplicas(term)))

@@ -20,7 +20,7 @@ std::map<std::string, std::vector<std::string>> FindTroubles(const Term& term);
 bool HasSickDisk(const Term& term, const std::string& name);
 
 // Why another controller would lead better, if one would.
-std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof);
+std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof, bool save_is_undelivered);
 
 // Another cluster's nodes call the standbys because the leader refuses them, as any other leader would.
 void DropForeignStrays(const Uid& founding, ControllerNote& note);

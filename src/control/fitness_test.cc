@@ -32,6 +32,18 @@ TEST(Fitness, ALeaderMakesWayOnlyIfItCannotPublishAndAnotherHearsMore) {
   EXPECT_FALSE(cluster.leader().WhyMakeWay());
 }
 
+TEST(Fitness, ALeaderMakesWayIfItsSavesDoNotReachWitnessesThatReport) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  cluster.leader().OnControllers({{.name = "other"}});
+  for (const uint32_t deaf : {1, 2}) {
+    cluster.nodes[Cat("s0r", deaf)].gets_saves = false;
+    cluster.Send(kBeginDraft, TestCluster::Replace(Cat("key", deaf), {Cat("table", deaf)}));
+    cluster.Run(10s);
+    EXPECT_EQ(cluster.leader().WhyMakeWay().has_value(), deaf == 2);
+  }
+}
+
 TEST(Fitness, ALeaderDoesNotMakeWayForNodesThatWereLeftOutOfARestore) {
   TestCluster cluster(1);
   ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));

@@ -100,7 +100,9 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
     if (const std::optional<Heartbeat>& report = node->second.report) {
       const bool releases = report->hold_after != 0 && report->hold_after != answer.hold_after;
       const bool instructed = proof_.Instruct(*report, answer) || releases;
-      const bool is_behind = term_.in_force && MayReplace(*term_.in_force, report->known, name);
+      // Until a restore has ended, its snapshots may yet be exchanged.
+      const bool is_behind = term_.in_force && !term_.in_force->just_restored &&
+                             MayReplace(*term_.in_force, report->known, name);
       if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
       if (!instructed && term_.now() < std::min(held.until, TurnInRound(name))) {
         state_.busy = true;

@@ -99,7 +99,8 @@ class Leader::Impl {
 
   Fleet& fleet() { return term_.fleet; }
   Term& term() { return term_; }
-  bool has_proof() const { return proof_.held(); }
+  const Proof& proof() const { return proof_; }
+  bool Vouches() const { return state_.SurelyLeads() && proof_.SpeaksForWitnesses(); }
   bool HasTakenOver() const { return term_.saved || state_.IsStalled(); }
 
  private:
@@ -297,6 +298,7 @@ std::vector<Uid> Leader::ancestors() const {
 }
 LeaderNotice Leader::NoticeFrom(const std::string& address) const { return impl_->NoticeFrom(address); }
 void Leader::OnSaved(Time now) { impl_->OnSaved(now); }
+bool Leader::Vouches() const { return impl_->Vouches(); }
 bool Leader::HasTakenOver() const { return impl_->HasTakenOver(); }
 Result<ClusterStatus> Leader::GetStatus() const { return impl_->GetStatus(); }
 
@@ -314,7 +316,7 @@ void Leader::OnControllers(std::vector<ControllerNote> notes) {
 }
 std::optional<int64_t> Leader::NodesUnixSeconds() const { return sheaf::NodesUnixSeconds(impl_->term()); }
 std::optional<std::string> Leader::WhyMakeWay() const {
-  return sheaf::WhyMakeWay(impl_->term(), impl_->has_proof());
+  return sheaf::WhyMakeWay(impl_->term(), impl_->proof().held(), impl_->proof().SaveIsUndelivered());
 }
 
 std::vector<NodeInfo> Leader::LiveRouters() const {

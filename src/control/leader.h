@@ -56,6 +56,8 @@ class Leader {
   // What the controller's connections should demand of peers. Empty while it could still change.
   Uid founding() const;
   std::vector<Uid> ancestors() const;  // of that founding, once it has their catalog
+  // Whether no other leader can have published, so that its views need no mark.
+  bool Vouches() const;
   // What to send to silent nodes and routers.
   LeaderNotice NoticeFrom(const std::string& address) const;
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <vector>
 
+#include "control/witnesses.h"
+
 namespace sheaf {
 namespace {
 
@@ -44,8 +46,30 @@ void SkipToFreshNumber(Term& term, Catalog& catalog) {
   catalog.SkipTo(FreshNumber(term, catalog.next_number));
 }
 
+// Controllers have no disks to restore. But one clock may be wrong, and numbers cannot come back from the
+// future, so the leader's takes them only a drawn hour or two beyond the nodes'.
+void SkipPastRestoredClocks(Term& term, Catalog& catalog) {
+  constexpr uint32_t kHourMs = 3'600'000;
+  SkipToFreshNumber(term, catalog);
+  if (term.unix_s <= 0 || term.unix_s >= kLatestUnixS) return;
+  const uint64_t by_own_clock = ((term.unix_s - 1) * 1000) + term.random.Below(1000);
+  if (by_own_clock > catalog.next_number)
+    catalog.SkipTo(std::min(by_own_clock, catalog.next_number + kHourMs + term.random.Below(kHourMs)));
+}
+
+void SkipAfterClocksLeap(Term& term) {
+  Catalog& catalog = term.catalog;
+  const auto has_leapt = [&](const WitnessId& witness) {
+    const Heartbeat* report = term.fleet.LiveReport(witness.name);
+    const uint64_t at_s = report != nullptr ? std::max<int64_t>(report->leapt_unix_s, 0) : 0;
+    return catalog.next_number / 1000 < at_s && at_s <= MedianUnixMs(term) / 1000;
+  };
+  if (!catalog.witnesses.empty() && HasMajority(catalog, has_leapt)) SkipToFreshNumber(term, catalog);
+}
+
 void GuardDeltasAfterLostVersions(Term& term, const Outsiders& outsiders) {
   Catalog& catalog = term.catalog;
+  SkipAfterClocksLeap(term);
   if (catalog.next_number == 1) {
     bool had_versions = false;
     ForEachVitals(term, [&](const Vitals& vitals) {

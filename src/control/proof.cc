@@ -23,6 +23,11 @@ constexpr Duration kLossGrace = 20s;
 // Proof usually comes sooner, and makes a repair note needless.
 constexpr Duration kFirstNoteDelay = 1s;
 constexpr Duration kNoteInterval = 200ms;
+// Two restores whose clocks went back alike should still end at different moments, and so at different
+// numbers.
+constexpr uint32_t kLongestRestoreWaitMs = 2000;
+// For a node to connect anew, and be sent a save a second time.
+constexpr Duration kDeliveryPatience = 3 * kHeartbeatTimeout;
 
 bool SameBytes(const Bytes& a, const Bytes& b) { return AsText(a) == AsText(b); }
 
@@ -47,6 +52,12 @@ bool Outlasts(const CatalogStamp& in_force, const CatalogStamp& other) {
 
 bool WasChosenOver(const Catalog& one, const Catalog& other) {
   return one.lineage.HasBranchBeyond(other.lineage) && !other.lineage.HasBranchBeyond(one.lineage);
+}
+
+Status OtherOrigin(const Heartbeat& heartbeat, const Uid& origin) {
+  return Error(kOtherCluster, heartbeat.node.info.name, " has a snapshot of cluster ",
+               heartbeat.ancestors.front(), ", and the others of cluster ", origin,
+               ": give it one of those, or an empty disk");
 }
 
 std::vector<std::string> SeatedNodes(const Catalog& catalog) {
@@ -76,6 +87,7 @@ void Proof::StartOver(uint64_t above_epoch) {
   term_.ballot = {std::max(above_epoch, term_.ballot.epoch) + 1, term_.random.Next()};
   ballot_at_ = term_.now();
   pending_ = nullptr;
+  restore_proven_at_.reset();
   const bool had_saved = std::exchange(term_.saved, nullptr) != nullptr;
   UpdateHeld();
   if (had_saved) events_.started_over();
@@ -147,7 +159,7 @@ bool Proof::IsRival(const Catalog& offered) const {
 }
 
 // Disks that are said to have witnessed it report from other addresses, and know nothing of it. So those were
-// copies. One disk shows that if it cannot have forgotten, and otherwise it takes most of a restore's. held()
+// copies. One disk shows that of a recovery if it cannot have forgotten, and otherwise it takes most. held()
 // cannot tell, since the offer's ballot has made the leader start over.
 bool Proof::IsOfCopy(const Catalog& offered) const {
   const auto is_original = [&](const WitnessId& witness) {
@@ -165,8 +177,9 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
            listed->second.node.info.address == report.node.info.address;
   };
   if (!in_etcd_ || offered.stamp.cluster != newest_->stamp.cluster) return false;
-  return offered.lineage.HasBranchBeyond(newest_->lineage) &&
-         (HasMajority(offered, is_original) || std::ranges::any_of(offered.witnesses, has_stayed));
+  return (!offered.witnesses.empty() && HasMajority(offered, is_original)) ||
+         (offered.lineage.HasBranchBeyond(newest_->lineage) &&
+          std::ranges::any_of(offered.witnesses, has_stayed));
 }
 
 bool Proof::IsEtcdBehind() const {
@@ -191,6 +204,9 @@ bool Proof::AwaitsCatalog() const {
 void Proof::Offer(Catalog catalog, bool in_force) {
   const auto offered = std::make_shared<const Catalog>(std::move(catalog));
   const CatalogStamp& stamp = offered->stamp;
+  const Uid origin = offered->cluster().origin();
+  if (!restored_origin_.empty() && origin != restored_origin_) return;
+  if (newest_ && stamp.cluster == newest_->stamp.cluster && origin != newest_->cluster().origin()) return;
   const bool is_ahead = in_force ? IsAheadInForce(stamp) : IsAhead(stamp);
   if (is_ahead && (IsRival(*offered) || IsOfCopy(*offered))) {
     rivals_.insert(stamp.ballot());
@@ -218,6 +234,9 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
     return Error(kOtherCluster, name, " runs an older release, at level ", heartbeat.level,
                  ", and the catalog needs level ", newest_->level, ": upgrade it");
   }
+  if (!restored_origin_.empty() && !heartbeat.ancestors.empty() &&
+      heartbeat.ancestors.front() != restored_origin_)
+    return OtherOrigin(heartbeat, restored_origin_);
   // Under another ballot the history may be another, so the node is shown the catalog again.
   if (!heartbeat.ruled_out.cluster.empty() && heartbeat.ruled_out.ballot() == newest_->stamp.ballot()) {
     return Error(kOtherCluster, name,
@@ -234,6 +253,8 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
                  ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
                  ClusterId{newest_->cluster_name, own}.ToString());
   }
+  if (!heartbeat.ancestors.empty() && heartbeat.ancestors.front() != newest_->cluster().origin())
+    return OtherOrigin(heartbeat, newest_->cluster().origin());
   if (IsAhead(theirs) || IsAheadInForce(heartbeat.known) || !IsOtherHistory(*newest_, heartbeat.known, name))
     return {};
   return Error(kOtherHistory, name, " is at version ", heartbeat.known.published, " of another history, ",
@@ -272,6 +293,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   term_.fleet.ForgetIf(is_same_process);
   const CatalogStamp& stamp = refusal.code() == kOtherHistory ? heartbeat.known : Allegiance(heartbeat);
   Outsiders::Node outsider{stamp, refusal, may_be_right, term_.now(), heartbeat.node.info.address};
+  outsider.ancestors = heartbeat.ancestors;
   for (const CopyReport& copy : heartbeat.copies)
     outsider.highest_serial = std::max(outsider.highest_serial, SerialOf(copy.identity));
   if (outsiders_.Note(name, std::move(outsider))) term_.Log(refusal.message());
@@ -365,7 +387,10 @@ std::vector<std::string> Proof::Awaited() const {
 
 void Proof::Tick() {
   outsiders_.Advance(term_.now());
-  if (!term_.saved && !pending_) SeekProof();
+  if (!term_.saved && !pending_) {
+    if (newest_ && newest_->just_restored) ReviewRestoredOffer();
+    SeekProof();
+  }
   UpdateHeld();
   if (LackedFor() >= kFirstNoteDelay && term_.now() >= next_note_at_) NoteRepairs();
 }
@@ -377,6 +402,88 @@ void Proof::UpdateHeld() {
   const bool held = term_.saved && !is_stuck && HasMajority(*term_.saved, is_live);
   if (std::exchange(held_, held) && !held) lacked_since_ = term_.now();
   if (held) witnesses_heard_at_ = WhenMostReported(term_, *term_.saved);
+}
+
+// Until a restore has ended, the operator may still exchange snapshots, and a stray one may have come first.
+void Proof::ReviewRestoredOffer() {
+  std::map<Uid, int> disks;
+  for (const auto& [name, node] : term_.fleet.nodes()) {
+    if (term_.fleet.IsUp(name) && node.report->known.cluster == newest_->stamp.cluster)
+      ++disks[newest_->cluster().origin()];
+  }
+  for (const auto& [name, node] : outsiders_.nodes()) {
+    if (node.stamp.cluster != newest_->stamp.cluster || node.ancestors.empty()) continue;
+    const int alike = ++disks[node.ancestors.front()];
+    if (alike <= disks[newest_->cluster().origin()]) continue;
+    restored_origin_ = node.ancestors.front();
+    return ForgetOffers();
+  }
+  if (WhenNewestWasReported() >= term_.now() - kElectionGrace) return;
+  restored_origin_ = {};
+  ForgetOffers();
+}
+
+// It then knows as much as a new leader would.
+void Proof::ForgetOffers() {
+  newest_ = in_etcd_;
+  PutInForce(in_etcd_, in_etcd_ ? Encode(*in_etcd_) : Bytes());
+  rivals_.clear();
+  term_.fleet.ForgetIf([this](const Heartbeat& report) {
+    return !term_.fleet.IsUp(report.node.info.name) || !Judge(report).ok();
+  });
+  StartOver(term_.ballot.epoch);
+}
+
+Time Proof::WhenNewestWasReported() const {
+  Time last = Time::min();
+  for (const auto& [name, node] : term_.fleet.nodes()) {
+    if (!node.report) continue;
+    const CatalogStamp& theirs = Allegiance(*node.report);
+    if (theirs.cluster == newest_->stamp.cluster && !IsNewer(newest_->stamp, theirs))
+      last = std::max(last, node.reported);
+  }
+  return last;
+}
+
+Status Proof::ForgetAbsentCluster() {
+  if (!IsOnlyTried() || pending_) return {};
+  for (const auto& [name, node] : term_.fleet.nodes()) {
+    if (!term_.fleet.IsUp(name) || Allegiance(*node.report).cluster.empty()) continue;
+    return Error(Code::kConflict, "the cluster ", newest_->cluster().ToString(), " already exists on ", name,
+                 ", which is running: stop it first");
+  }
+  ForgetOffers();
+  return {};
+}
+
+// A power cut leaves etcd as it was. A founding that never came into force has nothing to lose.
+bool Proof::MayHaveBeenRestored() const {
+  return IsColdStart() && IsEtcdBehind() &&
+         (newest_->next_number > 1 || (term_.in_force && !term_.in_force->stamp.cluster.empty()));
+}
+
+bool Proof::MayEndRestore() {
+  if (!restore_proven_at_) {
+    restore_proven_at_ = term_.now();
+    restore_ends_at_ = term_.now() + (term_.random.Below(kLongestRestoreWaitMs) * 1ms);
+  }
+  return term_.now() >= restore_ends_at_ && WhenNewestWasReported() > *restore_proven_at_;
+}
+
+bool Proof::SaveIsUndelivered() const {
+  if (!pending_ || term_.now() - pending_since_ < kDeliveryPatience) return false;
+  const auto reports = [&](const WitnessId& witness) {
+    if (!term_.fleet.WasHeard(witness.name)) return false;
+    const Fleet::Node& node = term_.fleet.nodes().at(witness.name);
+    return node.reported > pending_since_ + kHeartbeatTimeout &&
+           term_.now() - node.reported < kDeliveryPatience && !node.report->witness.failing &&
+           node.report->witness.synced.disk == witness.disk;
+  };
+  const auto has_taken = [&](const WitnessId& witness) {
+    return reports(witness) &&
+           term_.fleet.nodes().at(witness.name).report->witness.taken.stored == pending_->stamp;
+  };
+  return HasMajority(*pending_, reports) && !HasMajority(*pending_, has_taken);
 }
 
 void Proof::SeekProof() {
@@ -394,6 +501,7 @@ void Proof::SeekProof() {
     if (!accepted_loss_ || !std::ranges::all_of(Awaited(), is_lost)) return;
     if (!HaveLiveNodesPromised() && term_.now() - ballot_at_ < kSyncGrace) return;
   }
+  if (newest_ && newest_->just_restored && !MayEndRestore()) return;
 
   // The found catalog may be a save that never came into force, so it is saved as it is before any edit. A
   // repair note on it only added addresses and holders, and stays.
@@ -426,9 +534,14 @@ void Proof::SeekProof() {
 }
 
 void Proof::GoOnAfterColdStart(Catalog& catalog) {
-  if (catalog.next_number == 1)
+  if (MayHaveBeenRestored()) {
+    SkipPastRestoredClocks(term_, catalog);
+    catalog.resumed_at = catalog.next_number;
+  } else if (catalog.next_number > 1) {
+    SkipToFreshNumber(term_, catalog);
+  } else {
     return;  // A local cluster's first version is 1, however often it has started.
-  SkipToFreshNumber(term_, catalog);
+  }
   // A lost history may have had this epoch too, and a router with its view must not meet this leader's terms.
   catalog.stamp.revision.sequence = std::max(catalog.stamp.revision.sequence, catalog.next_number);
   RecordEvent(term_, catalog,
@@ -450,7 +563,7 @@ void Proof::GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found) {
       "an administrator accepted the loss of nodes that may have published this draft, and the "
       "cluster goes on without it");
   while (!catalog.drafts.empty()) AbortDraft(term_, catalog, catalog.drafts.front(), doubt);
-  SkipToFreshNumber(term_, catalog);
+  MayHaveBeenRestored() ? SkipPastRestoredClocks(term_, catalog) : SkipToFreshNumber(term_, catalog);
   BranchOff(catalog, found, term_.ballot, std::max(restored_next_.value_or(0), catalog.next_number));
   RecordEvent(term_, catalog,
               {.who = accepted_by_,

@@ -84,6 +84,12 @@ class Proof {
   // Starts over if term.saved asks for a higher epoch.
   void ReachLeastEpoch();
 
+  // For a restore: forgets a cluster that only nodes which have stopped had reported. Otherwise fails with
+  // kConflict, and names a node that has it.
+  Status ForgetAbsentCluster();
+  // Whether most witnesses keep reporting, and yet the save under way has long not reached them.
+  bool SaveIsUndelivered() const;
+
   // The nodes whose absence keeps it from being held.
   std::vector<std::string> Awaited() const;
   RecoveryStatus Describe() const;
@@ -117,6 +123,11 @@ class Proof {
   bool NeedsEveryWitness() const { return IsEtcdBehind() || IsColdStart(); }
   bool HasEnoughPromises() const;
   Status CheckSeeds(const std::vector<std::string>& lost, const std::vector<std::string>& seeds) const;
+  void ReviewRestoredOffer();
+  void ForgetOffers();
+  Time WhenNewestWasReported() const;
+  bool MayHaveBeenRestored() const;
+  bool MayEndRestore();
   void SeekProof();
   void GoOnAfterColdStart(Catalog& catalog);
   void GoOnAfterLoss(Catalog& catalog, const CatalogStamp& found);
@@ -140,6 +151,9 @@ class Proof {
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;
   bool has_restored_epoch_ = false;
+  Uid restored_origin_;  // of most stamped disks, once they have disagreed
+  std::optional<Time> restore_proven_at_;
+  Time restore_ends_at_;
   std::optional<std::vector<std::string>> accepted_loss_;  // until the next save
   std::optional<uint64_t> restored_next_;                  // likewise
   std::string accepted_by_;

@@ -55,6 +55,18 @@ void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint
   if (catalog.stamp.published > 0) catalog.stamp.published = next_number - 1;
 }
 
+bool ReplacesLostCluster(const Catalog& catalog) {
+  constexpr int64_t kWeekS = int64_t{7} * 24 * 3600;
+  const auto precedes_any_version = [](const Lineage::Branch& branch) {
+    return branch.parent.published == 0 && branch.first_skipped < branch.first_serial;
+  };
+  if (catalog.least_epoch == 0 || std::ranges::none_of(catalog.lineage.branches, precedes_any_version))
+    return false;
+  const auto told_unix_s =
+      static_cast<int64_t>(catalog.least_epoch / kSkippedAtLoss);  // see DrawRestoredEpoch
+  return catalog.history.empty() || catalog.history.back().unix_s < told_unix_s + kWeekS;
+}
+
 Status CheckRecovery(const Catalog& catalog, const Outsiders& outsiders, const Recover& request) {
   for (const std::string& id : request.discard_histories) SHEAF_TRY(CheckHistory(catalog, outsiders, id));
   if (!request.next_version) return {};

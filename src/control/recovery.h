@@ -26,4 +26,8 @@ void ApplyRecovery(Term& term, const Outsiders& outsiders, const Recover& reques
 // An epoch above any that the history which a restore has lost can have reached.
 uint64_t DrawRestoredEpoch(Term& term);
 
+// Whether the cluster was told within the last week that it replaces a lost one. A table's first rows are
+// then likely a backup, in whatever form they come.
+bool ReplacesLostCluster(const Catalog& catalog);
+
 }  // namespace sheaf

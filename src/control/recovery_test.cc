@@ -294,6 +294,19 @@ TEST_F(Recovery, AnExportThatBringsBackADroppedTableLeavesItsDeltasGuarded) {
               FailsWith(Code::kConflict, "--base 3"));
 }
 
+TEST_F(Recovery, AfterATotalLossSoDoAnyFirstRowsOfATableForAWeek) {
+  unix_s = 1'800'000'000;
+  ASSERT_TRUE(Decide({.next_version = 1000}).ok());
+  for (const std::string table : {"a", "b", "later"}) {
+    ASSERT_TRUE(Publish(Replace(table, {table})).ok());
+    const BeginDraft delta{.key = table + " delta",
+                           .tables = {{.name = table, .change = ChangeKind::kPatch}}};
+    EXPECT_EQ(Publish(delta).status().code(), table == "later" ? Code::kOk : Code::kConflict);
+    unix_s += int64_t{4} * 24 * 3600;
+    ASSERT_TRUE(Publish(Replace(table + " again", {table})).ok());
+  }
+}
+
 TEST_F(Recovery, AnExportThatTakesATableBackLeavesItsDeltasGuarded) {
   const auto restore = [&](const std::string& key) {
     BeginDraft request = Replace(key);

@@ -113,6 +113,64 @@ TEST_F(Restore, ItIsRefusedWhileEtcdOrARunningNodeHasACatalog) {
   EXPECT_THAT(InitRestore(), FailsWith(Code::kConflict, "already exists"));
 }
 
+TEST_F(Restore, ItBeginsOnceThatNodeHasStopped) {
+  StopAllAndEraseEtcd();
+  StartInTurn({"s0r0"});
+  EXPECT_THAT(InitRestore(), FailsWith(Code::kConflict, "on s0r0"));
+  nodes["s0r0"].running = false;
+  Run(5s);
+  EXPECT_TRUE(InitRestore().ok());
+}
+
+TEST_F(Restore, ASnapshotThatIsWithdrawnBeforeItEndsLeavesNoTrace) {
+  const Disks disks = Snapshot();
+  ASSERT_THAT(Publish(Replace("bad")), IsVersion(2));
+  const Uid founding = RestoreFrom(Snapshot({"s0r0"}), {"s0r0"});
+  PutBack(disks, founding);
+  for (const char* name : {"s0r1", "s0r2"}) Restart(name);
+  Run(500ms);
+  StartInTurn({"s0r0"});
+  ExpectRestored();
+}
+
+TEST_F(Restore, AnUnrelatedClustersSnapshotIsRefusedThoughItComesFirst) {
+  for (int election = 0; election < 5; ++election) {
+    Elect();
+    Run(1s);
+  }
+  Disks disks = Snapshot({"s0r0"});
+  StopAllAndEraseEtcd();
+  for (const char* name : {"s0r0", "s0r1", "s0r2"}) Wipe(name);
+  ASSERT_TRUE(Call<Empty>(kInit, Init()).ok());
+  const uint64_t newest = *Publish(Replace("one"));
+  disks.merge(Snapshot());
+  RestoreFrom(disks);
+  EXPECT_THAT(nodes["s0r0"].last_reply.refusal.message(), HasSubstr("has a snapshot of cluster"));
+  ExpectRestored({newest});
+}
+
+TEST_F(Restore, NoTwoShareNumbersThoughTheNodesClocksGoBackWithTheirDisks) {
+  Disks disks = Snapshot();
+  for (auto& [name, disk] : disks) disk.vitals.unix_s = unix_s = 1'800'000'000;
+  for (uint64_t restore = 0, highest = 0; restore < 5; ++restore) {
+    unix_s += 60;
+    RestoreFrom(disks);
+    EXPECT_GT(Saved().next_number, std::exchange(highest, Saved().next_number + 10'000));
+  }
+  unix_s *= 2;
+  RestoreFrom(disks);
+  EXPECT_LT(Saved().next_number, 1'800'010'000'000U) << "the leader's clock may be the wrong one";
+}
+
+TEST_F(Restore, AWrongStampCanBeReplacedAndARehearsalsHasNoAncestors) {
+  Catalog catalog = Saved();
+  for (const Uid& founding : {Uid{7, 7}, Uid{8, 8}, Uid{7, 7}}) ASSERT_TRUE(Refound(catalog, founding).ok());
+  EXPECT_THAT(catalog.ancestors, ElementsAre(Saved().stamp.cluster));
+  ASSERT_TRUE(Refound(catalog, {7, 7}, RestoreKind::kRehearsal).ok());
+  EXPECT_THAT(catalog.ancestors, ElementsAre());
+  EXPECT_EQ(Refound(catalog, {7, 7}).code(), Code::kConflict);
+}
+
 TEST_F(Restore, ItsFoundingOutlastsARepeatAnElectionAndAPlainInit) {
   StopAllAndEraseEtcd();
   const Uid founding = *InitRestore();

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/placement.h"
+#include "control/seating.h"
 
 namespace sheaf {
 namespace {
@@ -35,6 +36,8 @@ std::optional<WitnessId> Usable(const Term& term, const Catalog& catalog, const 
   const auto present = std::ranges::find(catalog.witnesses, name, &WitnessId::name);
   const bool is_witness = present != catalog.witnesses.end();
   if (const WitnessState* record = LiveWitness(term, catalog, name)) {
+    // The first ones, and those after a loss, are needed whatever their state.
+    if (!is_witness && !catalog.witnesses.empty() && !MayTakeDuty(term, name)) return std::nullopt;
     if (record->promised == term.ballot || (is_witness && present->disk == record->disk))
       return WitnessId{name, record->disk};
   } else if (is_witness && !term.fleet.IsUp(name) &&
@@ -90,7 +93,8 @@ std::vector<WitnessId> Pick(const std::vector<Candidate>& candidates, size_t cou
   return picked;
 }
 
-std::vector<WitnessId> PickBest(const Catalog& catalog, const std::vector<Candidate>& candidates) {
+std::vector<WitnessId> PickBest(const Term& term, const Catalog& catalog,
+                                const std::vector<Candidate>& candidates) {
   // No replica's silence makes them fewer, but the loss of a seat does.
   size_t fewest = std::ranges::count_if(catalog.witnesses, [&](const WitnessId& id) {
     return MayStay(catalog, id.name) &&
@@ -98,9 +102,14 @@ std::vector<WitnessId> PickBest(const Catalog& catalog, const std::vector<Candid
   });
   fewest = std::min(fewest > 2 && fewest % 2 == 0 ? fewest - 1 : fewest, kMostWitnesses);
 
+  const bool none_is_silent = std::ranges::all_of(
+      catalog.witnesses, [&](const WitnessId& id) { return IsLiveWitness(term, catalog, id); });
+
   // Fewer than three zones, or machines, cannot each have a minority.
   for (const Spread spread : {Spread::kZone, Spread::kMachine, Spread::kNone}) {
-    for (size_t count = kMostWitnesses; count >= std::max<size_t>(fewest, 3); count -= 2) {
+    // They may have become more while a better spread was impossible.
+    const size_t least = spread != Spread::kNone && none_is_silent ? 3 : std::max<size_t>(fewest, 3);
+    for (size_t count = kMostWitnesses; count >= least; count -= 2) {
       std::vector<WitnessId> picked = Pick(candidates, count, spread, count / 2);
       if (picked.size() == count) return picked;
     }
@@ -153,7 +162,7 @@ Time WhenMostReported(const Term& term, const Catalog& catalog) {
 }
 
 std::vector<WitnessId> ChooseWitnesses(const Term& term, const Catalog& catalog) {
-  std::vector<WitnessId> chosen = PickBest(catalog, ListCandidates(term, catalog));
+  std::vector<WitnessId> chosen = PickBest(term, catalog, ListCandidates(term, catalog));
   std::ranges::sort(chosen);
   return chosen;
 }

@@ -43,6 +43,22 @@ TEST(Witnesses, OutlastAZoneThatHasTheFirstShardsToItself) {
   EXPECT_THAT(cluster.GetStatus().recovery.awaited, IsEmpty());
 }
 
+TEST(Witnesses, AreSpreadAgainOnceASmallZonesNodeHasReturned) {
+  TestCluster cluster(4);
+  for (auto& [name, node] : cluster.nodes) {
+    const Seat seat = node.description.wish.value_or(Seat());
+    node.description.info.zone = Cat(seat.shard < 2 ? seat.replica : 0);
+  }
+  Found(cluster);
+  cluster.nodes["s0r1"].running = false;
+  cluster.Run(2 * cluster.options.replace_after);
+  cluster.Restart("s0r1");
+  cluster.Run(10s);
+  for (auto& [name, node] : cluster.nodes) node.running = node.description.info.zone != "0";
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.GetStatus().recovery.awaited, IsEmpty());
+}
+
 TEST(Witnesses, OutlastAnyOfThreeMachinesThatHaveAReplicaAndTwoSpares) {
   for (const std::string dead : {"s0r0", "s0r1", "s0r2"}) {
     TestCluster cluster(1);

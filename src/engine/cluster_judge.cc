@@ -40,8 +40,8 @@ Result<View> FirstViews::Decide() {
   return std::move(newest->second.view);
 }
 
-void RollCall::OnStranger(Source source, const ClusterId& cluster, bool in_doubt) {
-  strangers_.push_back({source, cluster, in_doubt});
+void RollCall::OnStranger(Source source, const ClusterId& cluster, bool in_doubt, const std::string& name) {
+  strangers_.push_back({source, cluster, in_doubt, name});
 }
 
 Status RollCall::Outage(const ClusterId& own) const {
@@ -59,7 +59,7 @@ std::optional<ClusterId> RollCall::Heir(const ClusterId& own) const {
     replaced.insert(each.cluster.ancestors.begin(), each.cluster.ancestors.end());
   std::map<Uid, ClusterId> sure;
   std::map<Uid, ClusterId> descendants;
-  for (const auto& [source, cluster, in_doubt] : strangers_) {
+  for (const auto& [source, cluster, in_doubt, name] : strangers_) {
     if (cluster.origin() != own.origin() || cluster.Contradicts({.name = own.name}) ||
         replaced.contains(cluster.founding))
       continue;
@@ -68,6 +68,16 @@ std::optional<ClusterId> RollCall::Heir(const ClusterId& own) const {
   }
   const auto& heirs = sure.empty() ? descendants : sure;
   return heirs.size() == 1 ? std::optional(heirs.begin()->second) : std::nullopt;
+}
+
+bool RollCall::HasTakenOver(const ClusterId& cluster, size_t nodes) const {
+  std::set<std::string_view> names;
+  for (const Stranger& each : strangers_) {
+    if (each.cluster.founding != cluster.founding) continue;
+    if (each.source != Source::kNode) return true;
+    names.insert(each.name);
+  }
+  return 2 * names.size() > nodes;
 }
 
 std::optional<ClusterId> RollCall::Successor(const ClusterId& own, bool has_controllers) const {

@@ -40,7 +40,8 @@ class FirstViews {
 class RollCall {
  public:
   void OnOwn() { any_own_ = true; }
-  void OnStranger(Source source, const ClusterId& cluster, bool in_doubt = false);
+  void OnStranger(Source source, const ClusterId& cluster, bool in_doubt = false,
+                  const std::string& name = "");
 
   bool any_own() const { return any_own_; }
   // Not ok if no server of the reader's cluster answered, and servers of another did.
@@ -49,6 +50,9 @@ class RollCall {
   // from `own`. Or it has the same origin, and a server that is not in doubt, since nothing says which of two
   // such restores came later.
   std::optional<ClusterId> Heir(const ClusterId& own) const;
+  // Whether a router, a controller or most of `nodes` shard nodes are of that cluster. A rehearsal may have
+  // got the address of one that was retired.
+  bool HasTakenOver(const ClusterId& cluster, size_t nodes) const;
   // The cluster that was made anew in place of `own`, if that is gone, and shard nodes and controllers agree.
   std::optional<ClusterId> Successor(const ClusterId& own, bool has_controllers) const;
 
@@ -57,6 +61,7 @@ class RollCall {
     Source source;
     ClusterId cluster;
     bool in_doubt;
+    std::string name;
   };
 
   bool any_own_ = false;

@@ -95,6 +95,16 @@ TEST(RollCall, ADescendantIsFollowedOnAnyServersWordOnceNoneOfItsOwnAnswers) {
   EXPECT_EQ(Hearing({kChild}, {kGrandchild}).Heir(kOriginal), kGrandchild);
 }
 
+TEST(RollCall, OneNodeOfThreeDoesNotShowThatItsClusterHasTakenOver) {
+  for (const Source second : {Source::kNode, Source::kRouter, Source::kController}) {
+    RollCall roll_call;
+    for (int refusal = 0; refusal < 2; ++refusal) roll_call.OnStranger(Source::kNode, kChild, false, "first");
+    EXPECT_FALSE(roll_call.HasTakenOver(kChild, 3));
+    roll_call.OnStranger(second, kChild, false, "second");
+    EXPECT_TRUE(roll_call.HasTakenOver(kChild, 3));
+  }
+}
+
 TEST(RollCall, AnotherRestoreOfTheSameOriginIsFollowedUnlessItIsInDoubt) {
   for (const ClusterId& own : {kChild, kGrandchild}) {
     EXPECT_EQ(Hearing({kSecondChild}).Heir(own), kSecondChild);

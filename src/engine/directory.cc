@@ -466,7 +466,9 @@ void Directory::Adopt(View view) {
   seeks_without_news_ = 0;
   if (model_serial_ == kDefaultModel || !keeps_model_) model_serial_ = view.model_serial;
   if (view.model_serial != model_serial_) {
-    dropped_ = Error(Code::kNotFound, "the model ", config_.model, " was dropped",
+    if (dropped_.ok()) lost_in_restore_ = view_ && view_->cluster != view.cluster;
+    dropped_ = Error(Code::kNotFound, "the model ", config_.model,
+                     lost_in_restore_ ? " was lost in a restore" : " was dropped",
                      view.has_model() ? ": connect again to read the new one of that name" : "");
     SetOutage(dropped_);
   } else {
@@ -502,15 +504,16 @@ void Directory::OnStranger(const Hello& stranger) {
       is_bound() || (chooses_cluster_ && !security_.identity().cluster().founding.empty());
   if (!roll_call_ && view_ && has_cluster && worried && now >= next_roll_call_) {
     roll_call_.emplace();
-    loop_->Post([this] {
+    loop_->Post([this, is_kin = stranger.cluster.origin() == security_.identity().origin()] {
       for (const std::string& known : Candidates(true)) Ask(known);
-      if (in_router_) {
+      if (in_router_ || is_kin) {
         for (const std::string& controller : servers_.controllers) Ask(controller);
       }
       loop_->After(kRollCallTime, [this] { FinishRollCall(); });
     });
   }
-  if (roll_call_) roll_call_->OnStranger(SourceOf(stranger), stranger.cluster, stranger.in_doubt);
+  if (roll_call_)
+    roll_call_->OnStranger(SourceOf(stranger), stranger.cluster, stranger.in_doubt, stranger.name);
 }
 
 void Directory::FinishRollCall() {
@@ -522,6 +525,11 @@ void Directory::FinishRollCall() {
   if (!has_left_view()) SetOutage(outage);
   if (!chooses_cluster_) return;
   std::optional<ClusterId> next = roll_call.Heir(own);
+  const size_t listed = view_ ? view_->nodes.size() : 0;
+  const size_t seeds = servers_.seeds.size();
+  if (next &&
+      !roll_call.HasTakenOver(*next, listed == 0 || seeds == 0 ? listed + seeds : std::min(listed, seeds)))
+    return;
   if (!next && in_router_) next = roll_call.Successor(own, !config_.controllers.empty());
   if (next) Join(*next);
 }

@@ -156,6 +156,7 @@ class Directory final : public ViewSource {
   uint32_t model_serial_ = kDefaultModel;  // once there is one and it keeps_model_, for good
   Health last_health_ = Health::kServing;  // of the reply in hand
   Status dropped_;                         // why the model cannot be read again
+  bool lost_in_restore_ = false;
   const double turn_ = random_.Fraction();
   Time asked_controllers_at_ = Time::min();
   int polls_ = 0;

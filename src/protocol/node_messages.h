@@ -124,7 +124,7 @@ struct WitnessState {
 struct WitnessReport {
   WitnessState synced;   // all that a leader may count on
   WitnessState taken;    // on its way to the disk, so the leader need not ask again
-  bool failing = false;  // the last write failed
+  bool failing = false;  // the last write failed, or hangs
   SHEAF_FIELDS(synced, taken, failing)
 };
 
@@ -177,10 +177,14 @@ struct Heartbeat {
   std::vector<Uid> ancestors;  // in the known catalog
   // A cluster that was restored from its own has answered in place of its controllers or a seed.
   bool has_met_heir = false;
+  // When its wall clock last leapt ahead, as it does once a machine has resumed from a snapshot of its
+  // memory.
+  int64_t leapt_unix_s = 0;
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, unused_flag, failed_sends, unused_list, process,
-               ruled_out, leased, misses_are_faults, storing_seat, catching_up, ancestors, has_met_heir)
+               ruled_out, leased, misses_are_faults, storing_seat, catching_up, ancestors, has_met_heir,
+               leapt_unix_s)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.

@@ -1,5 +1,6 @@
 #include "protocol/reachability.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "model/read_messages.h"
@@ -64,23 +65,31 @@ Status Reachability::Check() const {
 void Reachability::BeginRound() {
   unasked_ = *peers_;
   confirmations_ = silences_ = 0;
-  AskNextPeer();
+  objection_ = {};
+  AskMorePeers();
 }
 
-void Reachability::AskNextPeer() {
-  if (unasked_.empty() || confirmations_ == kConfirmations || silences_ == kMostSilences)
+// Most peers may be long dead, so the more are silent, the more it asks at once.
+void Reachability::AskMorePeers() {
+  if (!objection_.ok()) return EndRound(objection_);
+  if (unasked_.empty() || confirmations_ >= kConfirmations ||
+      (confirmations_ > 0 && silences_ >= kMostSilences))
     return confirmations_ > 0 || was_called_ ? EndRound({}) : CallItself();
-  const auto drawn = unasked_.begin() + random_.Below(static_cast<uint32_t>(unasked_.size()));
-  const auto on_reply = [this, name = drawn->name](const Result<CalledBack>& reply) {
-    if (reply.ok()) {
-      const Status verdict = reply->failure.ok() ? Judge(reply->answerer, name) : Judge(reply->failure, name);
-      if (!verdict.ok()) return EndRound(verdict);
-    }
-    ++(reply.ok() ? confirmations_ : silences_);
-    AskNextPeer();
-  };
-  rpc_.CallMessage<CalledBack>(drawn->address, kCallBack, CallBack{address_}, kPeerPatience, on_reply);
-  unasked_.erase(drawn);
+  awaited_ = std::min(unasked_.size(), kConfirmations - confirmations_ + (kMostSilences * silences_));
+  for (size_t left = awaited_; left > 0; --left) {
+    const auto drawn = unasked_.begin() + random_.Below(static_cast<uint32_t>(unasked_.size()));
+    const NodeInfo peer = *drawn;
+    unasked_.erase(drawn);
+    rpc_.CallMessage<CalledBack>(peer.address, kCallBack, CallBack{address_}, kPeerPatience,
+                                 std::bind_front(&Reachability::OnCalledBack, this, peer.name));
+  }
+}
+
+void Reachability::OnCalledBack(const std::string& peer, const Result<CalledBack>& reply) {
+  if (reply.ok() && objection_.ok())
+    objection_ = reply->failure.ok() ? Judge(reply->answerer, peer) : Judge(reply->failure, peer);
+  ++(reply.ok() ? confirmations_ : silences_);
+  if (--awaited_ == 0) AskMorePeers();
 }
 
 void Reachability::CallItself() {

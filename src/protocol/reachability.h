@@ -18,8 +18,8 @@
 namespace sheaf {
 
 // A host may know its own name long before others do, so the server asks a few peers of its own role to call
-// it. All that answer must get through, with full-sized packets. If none answers, as when it is the last, its
-// own call or any other is enough. Once reached, it asks no more.
+// it. All that answer must get through, with full-sized packets. If none of them all answers, as when it is
+// the last, its own call or any other is enough. Once reached, it asks no more.
 //
 // It has a thread of its own, and any thread may call.
 class Reachability {
@@ -53,7 +53,8 @@ class Reachability {
 
  private:
   void BeginRound();
-  void AskNextPeer();
+  void AskMorePeers();
+  void OnCalledBack(const std::string& peer, const Result<CalledBack>& reply);
   void CallItself();
   Status Judge(const Result<ProcessToken>& answer, const std::string& caller) const;
   void EndRound(const Status& verdict);
@@ -70,6 +71,8 @@ class Reachability {
   std::vector<NodeInfo> unasked_;  // in this round
   size_t confirmations_ = 0;
   size_t silences_ = 0;
+  size_t awaited_ = 0;
+  Status objection_;  // in this round
   Random random_{RandomSeed()};
   EventLoop loop_{"address"};
   RpcClient rpc_;

@@ -52,6 +52,14 @@ TEST_F(ReachabilityTest, APeersCallOutweighsTheServersOwn) {
   EXPECT_TRUE(ComesToSay(""));
 }
 
+TEST_F(ReachabilityTest, HoweverManyOthersAreSilent) {
+  seen_by_itself_ = reachability_->token().draw;
+  std::vector<NodeInfo> peers(1000, {"older", older_peer_.address()});
+  peers.push_back({"peer", peer_.address()});
+  reachability_->SetPeers(peers);
+  EXPECT_TRUE(ComesToSay("peer called"));
+}
+
 TEST_F(ReachabilityTest, WithNoPeerThatCanTellItsOwnCallIsEnough) {
   reachability_->SetPeers({{"older", older_peer_.address()}});
   EXPECT_TRUE(ComesToSay("router called"));

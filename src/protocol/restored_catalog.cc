@@ -9,14 +9,22 @@ constexpr size_t kMostAncestors = 16;  // They travel in every hello.
 
 }  // namespace
 
-Status Refound(Catalog& catalog, const Uid& founding) {
-  if (catalog.stamp.cluster == founding && catalog.just_restored) return {};
-  if (catalog.stamp.cluster == founding || catalog.cluster().DescendsFrom(founding)) {
+Status Refound(Catalog& catalog, const Uid& founding, RestoreKind kind) {
+  if ((catalog.stamp.cluster == founding && !catalog.just_restored) ||
+      catalog.cluster().DescendsFrom(founding)) {
     return Error(Code::kConflict, "it has already run as cluster ", founding,
                  ": each restore needs an ID of its own, from sheaf init --restore");
   }
-  if (catalog.ancestors.size() >= kMostAncestors) catalog.ancestors.erase(catalog.ancestors.begin() + 1);
-  catalog.ancestors.push_back(std::exchange(catalog.stamp.cluster, founding));
+  if (kind == RestoreKind::kRehearsal) {
+    catalog.ancestors.clear();
+  } else if (!catalog.just_restored) {
+    if (catalog.ancestors.size() >= kMostAncestors) catalog.ancestors.erase(catalog.ancestors.begin() + 1);
+    catalog.ancestors.push_back(catalog.stamp.cluster);
+  } else if (catalog.ancestors.empty()) {
+    return Error(Code::kConflict,
+                 "it was stamped for a rehearsal: pass --rehearsal, or put the snapshot back");
+  }
+  catalog.stamp.cluster = founding;
   catalog.just_restored = true;
   catalog.level = kHighestLevel;  // An older release would drop those two fields.
   return {};

@@ -51,6 +51,7 @@ ServedModels::ServedModels(EngineOptions options, Security security, std::unique
 bool ServedModels::Match(const View& view) {
   // A cluster that was made anew uses the same serials.
   const bool is_same_cluster = std::exchange(cluster_, view.cluster) == view.cluster;
+  if (!is_same_cluster) matched_through_ = 0;
   // A restore can bring a model back.
   const auto may_live = [&](uint32_t serial) {
     return !is_same_cluster ||
@@ -66,6 +67,7 @@ bool ServedModels::Match(const View& view) {
     const bool is_lost = named_[i]->engine.directory().outage().code() == Code::kNotFound;
     if (is_same_cluster && listed != view.models.end() && listed->second == named_[i]->serial && !is_lost)
       continue;
+    if (is_lost) matched_through_ = 0;
     const std::unique_ptr<ServedModel> ended = [&] {
       const std::lock_guard lock(mutex_);
       std::unique_ptr<ServedModel> model = std::move(named_[i]);
@@ -87,10 +89,13 @@ bool ServedModels::Match(const View& view) {
       continue;
     }
     LogInfo("serving the model ", name);
+    (*model)->absent_through = matched_through_;
     const std::lock_guard lock(mutex_);
     named_.push_back(*std::move(model));
   }
-  return named_.size() == view.models.size();
+  if (named_.size() != view.models.size()) return false;
+  matched_through_ = view.published;
+  return true;
 }
 
 RouterState ServedModels::Follow() {
@@ -104,7 +109,9 @@ RouterState ServedModels::Follow() {
     model.news.Update(model.engine.prepared_version(), model.engine.directory().cut_overs(), Now());
     model.clients.Update(Now());
     const uint64_t oldest_served = std::min(model.news.required(), model.engine.warm_version());
-    state.version = std::min(state.version, view ? view->ReadyThrough(oldest_served) : 0);
+    state.version =
+        std::min(state.version, view ? std::max(view->ReadyThrough(oldest_served), model.absent_through)
+                                     : model.absent_through);
     if (view) state.revision = std::min(state.revision, view->revision);
     if (const uint64_t filled = model.engine.cache_upkeep().filled_version(); view && filled != 0)
       state.filled = std::min(state.filled, view->ReadyThrough(filled));

@@ -37,6 +37,7 @@ struct ServedModel {
 
   // For the router's loop.
   std::pair<std::shared_ptr<const View>, std::optional<EncodedView>> encoded_view;
+  uint64_t absent_through = 0;  // a number by which it did not exist
   uint64_t ids_counted = 0;
   double recent_ids = 0;
   double cache_share = 0;
@@ -98,8 +99,9 @@ class ServedModels {
   const EngineOptions options_;
   const Security security_;
   const std::unique_ptr<ServedModel> default_;
-  Uid cluster_;    // of the named models
-  Time retry_at_;  // after an engine could not start
+  uint64_t matched_through_ = 0;  // the highest number of the last view whose models all had engines
+  Uid cluster_;                   // of the named models
+  Time retry_at_;                 // after an engine could not start
   std::shared_mutex mutex_;
   std::vector<std::unique_ptr<ServedModel>> named_;  // guarded by mutex_; changed only by Follow()
   std::vector<uint32_t> dropped_;                    // serials, oldest first; likewise

@@ -4,6 +4,15 @@
 #include "base/hash.h"
 
 namespace sheaf {
+namespace {
+
+// The encoded catalog follows.
+struct SpareHeader {
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+};
+
+}  // namespace
 
 Status WriteCatalogSnapshot(Env& env, const Catalog& catalog) {
   SHEAF_TRY(WriteCheckedFile(env, kCatalogSnapshotFile, AsText(Encode(catalog))));
@@ -39,6 +48,30 @@ Result<Catalog> ReadStoredCatalog(Env& env) {
   AddChecksums(log.checksums, catalog);
   AddChecksums(KnownChecksums(snapshot), catalog);
   return catalog;
+}
+
+Status WriteSpareCatalog(Env& env, const Catalog& catalog) {
+  const Bytes encoded = Encode(catalog);
+  const SpareHeader header{encoded.size(), Checksum(encoded.span())};
+  std::string content = Cat(AsText(std::as_bytes(std::span(&header, 1))), AsText(encoded));
+  const Result<std::unique_ptr<ReadableFile>> file = env.Open(kSpareCatalogFile);
+  const Result<uint64_t> size = file.ok() ? (*file)->Size() : file.status();
+  SHEAF_TRY(env.Overwrite(kSpareCatalogFile, AsBytes(content)));
+  if (size.ok() && *size >= 2 * content.size()) return {};
+  content.resize(RoundUp(3 * content.size(), kDiskBlockBytes));
+  return env.Overwrite(kSpareCatalogFile, AsBytes(content));
+}
+
+Result<Catalog> ReadSpareCatalog(Env& env) {
+  SHEAF_ASSIGN(const auto file, env.Open(kSpareCatalogFile));
+  SHEAF_ASSIGN(const uint64_t size, file->Size());
+  SpareHeader header;
+  SHEAF_TRY(file->Read(0, sizeof header, &header));
+  std::string encoded(std::min(header.size, size), '\0');
+  SHEAF_TRY(file->Read(sizeof header, encoded.size(), encoded.data()));
+  if (Checksum(AsBytes(encoded)) != header.checksum)
+    return Error(Code::kCorrupt, kSpareCatalogFile, " fails its checksum");
+  return ReadCatalog(AsBytes(encoded));
 }
 
 }  // namespace sheaf

@@ -28,4 +28,10 @@ Status WriteCatalogLog(Env& env, ByteSpan encoded_log);
 // Reads what any release wrote. Fails as ReadCheckedFile and ReadCatalog do.
 Result<Catalog> ReadStoredCatalog(Env& env);
 
+// A second copy, for a node that finds nobody to mend or correct the first. It is written in place, with room
+// to grow, so a full disk takes it too. Nothing relies on it: it may be torn, or as stale as a peer's.
+inline constexpr const char* kSpareCatalogFile = "spare-catalog";
+Status WriteSpareCatalog(Env& env, const Catalog& catalog);
+Result<Catalog> ReadSpareCatalog(Env& env);
+
 }  // namespace sheaf

@@ -42,8 +42,23 @@ CatalogKeeper::CatalogKeeper(NodeContext& context, Env& env, std::function<void(
 Status CatalogKeeper::Load() {
   Stored found = ReadStored(env_);
   SHEAF_TRY(TakeStored(std::move(found.catalog), found.synced, std::move(found.traces)));
+  if (Result<Catalog> spare = ReadSpareCatalog(env_);
+      spare.ok() && !spare->stamp.cluster.empty() && MayReplace(*spare, known_->stamp, context_.name())) {
+    spare_ = *std::move(spare);
+  }
   StoreNow();
   return {};
+}
+
+void CatalogKeeper::OfferSpare() {
+  const std::optional<Catalog> spare = std::exchange(spare_, std::nullopt);
+  if (!spare || !unread_.ok() || misfit_ || traces_.RuleOut(*spare) ||
+      !MayReplace(*spare, known_->stamp, context_.name())) {
+    return;
+  }
+  context_.host.Note("no peer has a catalog as new as its spare one, so it goes by that");
+  found_at_start_ = true;
+  Offer(Encode(*spare));
 }
 
 Status CatalogKeeper::TakeStored(Result<Catalog> catalog, bool synced, DiskTraces traces) {
@@ -192,6 +207,8 @@ bool CatalogKeeper::MayAdopt(const Result<Catalog>& offered) {
     return false;
   }
   if (is_left_behind_(offered->stamp)) return false;
+  // Snapshots of unrelated clusters may have been given one stamp.
+  if (!held.cluster.empty() && offered->cluster().origin() != known_->cluster().origin()) return false;
   if (traces_.RuleOut(*offered)) {
     if (traces_.owner && traces_.owner->DescendsFrom(offered->stamp.cluster)) return false;
     // A blank catalog may yet give way to the disk's cluster, which then needs this witness.
@@ -313,6 +330,11 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
   writing_ = false;
   last_write_ = status;
   Show(catalog->stamp.published);
+  if (disk_full() || (status.ok() && spared_.published == 0)) {
+    WriteSpare();
+  } else if (status.ok() && !std::exchange(spare_is_due_, true)) {
+    context_.host.After(kLazyWriteDelay, [this] { WriteSpare(); });
+  }
   if (!status.ok()) {
     WarnOnce(Cat("cannot store the catalog: ", status));
     patches_.reset();
@@ -325,6 +347,14 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
     if (!writing_ && known_ != stored_) StoreAfter(kLazyWriteDelay);
   }
   on_change_();
+}
+
+void CatalogKeeper::WriteSpare() {
+  spare_is_due_ = false;
+  if (known_->stamp.published == 0 || std::exchange(spared_, known_->stamp) == known_->stamp) return;
+  context_.host.Run(
+      Lane::kCatalog, [&env = env_, catalog = known_] { std::ignore = WriteSpareCatalog(env, *catalog); },
+      [] {});
 }
 
 void CatalogKeeper::Show(uint64_t newest_version) {

@@ -51,6 +51,8 @@ class CatalogKeeper {
   bool Offer(const BytePatch& patch, std::span<const CopyChecksum> checksums);
   // Does most of that one's work on Lane::kMemory, in case the patch is offered once `done` is called.
   void ReadAhead(const BytePatch& patch, std::function<void()> done);
+  // The node has asked its peers. It takes the spare that Load found, if that is newer than all else.
+  void OfferSpare();
   // Takes those that the known catalog lacks.
   void Learn(std::span<const CopyChecksum> checksums);
 
@@ -127,6 +129,7 @@ class CatalogKeeper {
   uint64_t ChooseCurrent() const;
   void StoreAfter(Duration delay);
   void Write();
+  void WriteSpare();
   void OnWritten(std::shared_ptr<const Catalog> catalog, const Status& status);
   bool IsForeign(const Catalog& catalog) const {
     return catalog.cluster().Contradicts({context_.options.cluster_name, {}});
@@ -155,6 +158,10 @@ class CatalogKeeper {
   std::shared_ptr<const ShownView> view_ = std::make_shared<ShownView>(shown_, 0);
   std::vector<std::pair<GetViewRequest, ReplyTask>> waiting_readers_;
   std::map<CopyKey, CatalogStamp> released_at_;  // the last catalog that said so, until a later one is stored
+
+  std::optional<Catalog> spare_;
+  CatalogStamp spared_;  // the last that was written
+  bool spare_is_due_ = false;
 
   uint64_t hold_after_ = 0;
   CutOverPlan cut_overs_;

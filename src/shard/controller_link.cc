@@ -15,6 +15,7 @@ constexpr Duration kPauseBetweenRounds = 300ms;
 constexpr Duration kFruitlessInterval = 200ms;
 // A catalog is read at low priority. If that starves, the agent reads it, long before the node seems silent.
 constexpr Duration kLongestReadAhead = 100ms;
+constexpr int64_t kShortestLeapS = 10;
 constexpr size_t kRoundsBeforeWarning = 20;
 
 // A checksum of the parts of a heartbeat that the leader should hear of at once.
@@ -113,6 +114,10 @@ void ControllerLink::Send() {
   Heartbeat heartbeat = Compose();
   heartbeat.level = kHighestLevel;
   heartbeat.sequence = ++sequence_;
+  const int64_t offset_s = heartbeat.vitals.unix_s - (context_.host.Now().time_since_epoch() / 1s);
+  if (offset_s - std::exchange(clock_offset_s_, offset_s).value_or(offset_s) >= kShortestLeapS)
+    leapt_unix_s_ = heartbeat.vitals.unix_s;
+  heartbeat.leapt_unix_s = leapt_unix_s_;
   news_sent_ = NewsIn(heartbeat);
   backing_off_ = false;
   if (std::exchange(send_catalog_, false)) heartbeat.catalog = catalogs_.known();

@@ -105,6 +105,8 @@ class ControllerLink {
   std::optional<Time> vouched_at_;
   std::optional<Time> leased_at_;
   bool refused_by_heir_ = false;
+  std::optional<int64_t> clock_offset_s_;  // of the wall clock from Now()
+  int64_t leapt_unix_s_ = 0;
   Status refusal_;
 };
 

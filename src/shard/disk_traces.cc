@@ -36,6 +36,10 @@ DiskTraces DiskTraces::Read(Env& env) {
     for (const CopyRecord& copy : list->copies) traces.versions.push_back(copy.key.version);
   } else if (MayReadLater(list.status())) {
     traces.unread = list.status();
+  } else if (const Result<std::vector<std::string>> files = env.List();
+             files.ok() && list.status().code() == Code::kCorrupt) {
+    traces.has_unknown_rows =
+        std::ranges::any_of(*files, [](const std::string& name) { return name.starts_with("segment-"); });
   }
   return traces;
 }
@@ -43,6 +47,7 @@ DiskTraces DiskTraces::Read(Env& env) {
 bool DiskTraces::RuleOut(const Catalog& catalog) const {
   if (owner && is_bound)
     return owner->founding != catalog.stamp.cluster || owner->Contradicts(catalog.cluster());
+  if (has_unknown_rows) return true;
   const auto may_be_its_own = [&](const Uid& version) {
     return catalog.FindVersion(version) != nullptr || catalog.lineage.Made(version) ||
            catalog.lineage.HasMarked(version);

@@ -22,6 +22,7 @@ struct DiskTraces {
   bool is_bound = false;           // otherwise the witnessed founding may never have come into force
   Status unread;                   // of a record that may yet be read
   std::vector<Uid> versions;       // of the copies; all that an earlier release may have left to go by
+  bool has_unknown_rows = false;   // it has segments, and every record of whose they are is damaged
 };
 
 }  // namespace sheaf

@@ -235,6 +235,11 @@ void Gossip::Learn(const CatalogNews& news) {
     }
     if (!MayJoin(news)) return;
   }
+  // A member that was alone may have been taken in by a copy.
+  if (!HasMetLeaderOf(news.stamp) && news.stamp.ballot() != known.ballot()) {
+    const Result<Catalog> offered = ReadCatalog(news.catalog.span());
+    if (offered.ok() && HasSeenElsewhere(LocateWitnesses(*offered))) return;
+  }
   if (!catalogs_.Offer(news.catalog)) return;
   // Others may be behind too.
   strangers_at_ = {};
@@ -333,6 +338,7 @@ void Gossip::EndRound(const Round& round) {
   for (const auto& [cluster, news] : std::exchange(early_news_, {})) Learn(news);
   if (round.asked_strangers && lonely_rounds_ < kMostLonelyRounds) ++lonely_rounds_;
   compared_ = compared_ || round.anyone_answered || ++rounds_ >= kRoundsBeforeGoingAlone;
+  if (compared_ && link_.refusal().ok()) catalogs_.OfferSpare();
   if (round.stranger_answered && !catalogs_.empty()) {
     strangers_at_ = context_.host.Now() + strangers_interval_;
     strangers_interval_ = std::clamp(2 * strangers_interval_, kRoundInterval, kLongestStrangersInterval);

@@ -134,6 +134,11 @@ Result<std::unique_ptr<WritableFile>> GuardedDisk::Create(const std::string& nam
   return file;
 }
 
+Status GuardedDisk::Overwrite(const std::string& name, ByteSpan content) {
+  SHEAF_TRY(MayChange());
+  return Watch([&] { return env_.Overwrite(name, content); });
+}
+
 Status GuardedDisk::Rename(const std::string& from, const std::string& to) {
   SHEAF_TRY(MayChange());
   return Watch([&]() -> Status {

@@ -28,6 +28,7 @@ class GuardedDisk final : public Env {
   Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override;
   Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override;
   Result<std::vector<std::string>> List() override { return env_.List(); }
+  Status Overwrite(const std::string& name, ByteSpan content) override;
   Status Rename(const std::string& from, const std::string& to) override;
   Status Remove(const std::string& name) override;
   Status SyncFolder() override;

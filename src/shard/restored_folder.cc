@@ -1,6 +1,5 @@
 #include "shard/restored_folder.h"
 
-#include "protocol/restored_catalog.h"
 #include "shard/catalog_files.h"
 #include "shard/disk_traces.h"
 #include "shard/folder_mark.h"
@@ -10,20 +9,21 @@ namespace sheaf {
 namespace {
 
 // Nothing if there is no cluster's catalog to stamp.
-Result<std::optional<Catalog>> Stamped(Result<Catalog> catalog, const Uid& founding) {
+Result<std::optional<Catalog>> Stamped(Result<Catalog> catalog, const Uid& founding, RestoreKind kind) {
   if (IsLost(catalog.status()) || (catalog.ok() && catalog->stamp.cluster.empty()))
     return std::optional<Catalog>();
   SHEAF_TRY(catalog);
-  SHEAF_TRY(Refound(*catalog, founding));
+  SHEAF_TRY(Refound(*catalog, founding, kind));
   return std::optional(*std::move(catalog));
 }
 
-Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& founding) {
+Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& founding, RestoreKind kind) {
   Result<Witness::Record> record = Witness::ReadRecord(env);
   if (IsLost(record.status()) || (record.ok() && record->catalog.empty()))
     return std::optional<Witness::Record>();
   SHEAF_TRY(record);
-  SHEAF_ASSIGN(const std::optional<Catalog> catalog, Stamped(ReadCatalog(record->catalog.span()), founding));
+  SHEAF_ASSIGN(const std::optional<Catalog> catalog,
+               Stamped(ReadCatalog(record->catalog.span()), founding, kind));
   if (!catalog) return std::optional<Witness::Record>();
   record->state.stored = catalog->stamp;
   record->catalog = Encode(*catalog);
@@ -32,13 +32,13 @@ Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& foundi
 
 }  // namespace
 
-Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding) {
-  SHEAF_ASSIGN(std::optional<Catalog> catalog, Stamped(ReadStoredCatalog(env), founding));
-  SHEAF_ASSIGN(const std::optional<Witness::Record> record, StampedRecord(env, founding));
+Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding, RestoreKind kind) {
+  SHEAF_ASSIGN(std::optional<Catalog> catalog, Stamped(ReadStoredCatalog(env), founding, kind));
+  SHEAF_ASSIGN(const std::optional<Witness::Record> record, StampedRecord(env, founding, kind));
   if (!catalog) {
     const DiskTraces traces = DiskTraces::Read(env);
     SHEAF_TRY(traces.unread);
-    if (!traces.owner && traces.versions.empty())
+    if (!traces.owner && traces.versions.empty() && !traces.has_unknown_rows)
       return Error(Code::kNotFound,
                    "it has no shard node's data; a node with an empty folder needs no stamp");
   }
@@ -46,6 +46,8 @@ Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding) {
   if (record) SHEAF_TRY(WriteCheckedFile(env, Witness::kFileName, AsText(Encode(*record))));
   SHEAF_TRY(MarkFolder(env, founding));
   if (catalog) SHEAF_TRY(WriteCatalogSnapshot(env, *catalog));
+  if (const auto spare = Stamped(ReadSpareCatalog(env), founding, kind); spare.ok() && spare->has_value())
+    SHEAF_TRY(WriteSpareCatalog(env, spare->value()));
   return catalog;
 }
 

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "protocol/catalog.h"
+#include "protocol/restored_catalog.h"
 #include "store/env.h"
 
 namespace sheaf {
@@ -13,6 +13,7 @@ namespace sheaf {
 // returns may be none.
 //
 // These change nothing: kNotFound if the folder has no cluster's data, and kConflict as from Refound.
-Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding);
+Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding,
+                                           RestoreKind kind = RestoreKind::kReplacement);
 
 }  // namespace sheaf

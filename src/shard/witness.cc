@@ -8,6 +8,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kWriteRetryDelay = 500ms;
+constexpr Duration kLongestWrite = 30s;
 
 }  // namespace
 
@@ -79,6 +80,11 @@ void Witness::BeginAgain() {
   synced_ = {};
 }
 
+WitnessReport Witness::report() const {
+  const bool hangs = writing_ && context_.host.Now() - write_began_ >= kLongestWrite;
+  return {synced_.state, taken_.state, failing_ || hangs || !unread_.ok()};
+}
+
 bool Witness::HasLeftBehind(const CatalogStamp& stamp) const {
   const CatalogStamp& stored = synced_.state.stored;
   if (stamp.cluster != stored.cluster || stamp.ballot() >= stored.ballot()) return false;
@@ -125,6 +131,7 @@ void Witness::Join(const Uid& cluster) {
 
 void Witness::Write() {
   if (std::exchange(writing_, true)) return;
+  write_began_ = context_.host.Now();
   context_.host.Compute(
       Lane::kCatalog,
       [&env = env_, record = Encode(taken_)] { return WriteCheckedFile(env, kFileName, AsText(record)); },

@@ -53,7 +53,7 @@ class Witness {
   // The node has taken a catalog of this cluster. A record for any other is forgotten.
   void Join(const Uid& cluster);
 
-  WitnessReport report() const { return {synced_.state, taken_.state, failing_ || !unread_.ok()}; }
+  WitnessReport report() const;
   const Bytes& synced_catalog() const { return synced_.catalog; }
   // Whether that catalog is of a later history. A node with both would be of no use to either.
   bool HasLeftBehind(const CatalogStamp& stamp) const;
@@ -81,6 +81,7 @@ class Witness {
   mutable std::optional<std::pair<CatalogStamp, Result<Catalog>>> read_;  // synced_.catalog, once asked for
   Status unread_;
   bool writing_ = false;
+  Time write_began_;
   bool failing_ = false;
 };
 

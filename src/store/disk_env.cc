@@ -226,6 +226,14 @@ class DiskEnv final : public Env {
     return {std::make_unique<DiskWriter>(std::move(fd), path)};
   }
 
+  Status Overwrite(const std::string& name, ByteSpan content) override {
+    const std::string path = path_ / name;
+    const Fd fd(openat(folder_.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    if (!fd.valid()) return DiskError("cannot open " + path);
+    SHEAF_TRY(WriteAll(fd, content, path));
+    return fdatasync(fd.get()) != 0 ? DiskError("cannot sync " + path) : Status();
+  }
+
   Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override {
     const std::string path = path_ / name;
     Fd fd(openat(folder_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));

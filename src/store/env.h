@@ -74,6 +74,11 @@ class Env {
   // Creates the file, or replaces it with an empty one.
   virtual Result<std::unique_ptr<WritableFile>> Create(const std::string& name) = 0;
 
+  // Writes over the start of the file, creating or lengthening it if need be, and syncs it. It gives up no
+  // space, so on most file systems it works though the disk is full. After a failure or a crash the content
+  // is undefined.
+  virtual Status Overwrite(const std::string& name, ByteSpan content) = 0;
+
   // Fails with kNotFound if there is no such file.
   virtual Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) = 0;
 

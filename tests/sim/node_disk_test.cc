@@ -546,6 +546,22 @@ TEST_F(NodeDiskTest, AnEarlierReleasesFolderIsMarkedWithTheNextCatalogEvenIfItsO
   }
 }
 
+TEST_F(NodeDiskTest, AnUnmarkedFolderKeepsItsRowsThoughEveryRecordIsDamaged) {
+  StartLeader();
+  StartNodes();
+  PublishMarked(100);
+  nodes_[0]->Kill(/*power_cut=*/false);
+  disk().CopyFrom(StrangeDisk(1, "theirs").disk());
+  RemoveFolderMark();
+  ASSERT_TRUE(disk().Remove(kSpareCatalogFile).ok());
+  for (const char* file : {kCatalogSnapshotFile, Witness::kFileName, "copies"}) disk().Corrupt(file, 40);
+  const std::vector<std::string> segments = FilesNamed("segment-");
+  ASSERT_FALSE(segments.empty());
+  nodes_[0]->Start();
+  simulator_.RunFor(10 * kAmpleTime);
+  EXPECT_EQ(FilesNamed("segment-"), segments);
+}
+
 TEST_F(NodeDiskTest, ADiskWithADamagedCatalogIsNotTakenForEmptyWhileItsOtherRecordsCannotBeRead) {
   StartLeader();
   StartNodes();
@@ -725,7 +741,7 @@ TEST_F(NodeDiskTest, TheLastReplicaStartsOnADiskThatCannotSync) {
 }
 
 // Another program takes whatever room is freed.
-TEST_F(NodeDiskTest, KnownGapALoneSurvivorWhoseDiskStayedFullNamesAVersionThatItHasDeleted) {
+TEST_F(NodeDiskTest, ALoneSurvivorWhoseDiskStayedFullNamesTheVersionThatItHas) {
   StartNodes();
   const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
   const Uid second = Seal(ChangeKind::kReplace, CountingRows(10, 200));
@@ -737,9 +753,7 @@ TEST_F(NodeDiskTest, KnownGapALoneSurvivorWhoseDiskStayedFullNamesAVersionThatIt
   for (const auto& node : nodes_) node->Kill(/*power_cut=*/false);
   nodes_[0]->Start();
   simulator_.RunFor(kAmpleTime);
-  EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 1);
   EXPECT_EQ(Read(0, first), "version_unavailable");
-  TellAllAndWait();
   EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 2);
   EXPECT_EQ(Read(0, second), "201");
 }
@@ -788,7 +802,7 @@ TEST_F(NodeDiskTest, TheLastReplicaAnswersEveryReaderThoughItsCatalogIsDamaged) 
   EXPECT_EQ(read_with("other"), "permission_denied");
 }
 
-TEST_F(NodeDiskTest, KnownGapButItGivesANewReaderNoView) {
+TEST_F(NodeDiskTest, ItGivesANewReaderAMarkedViewToo) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 100));
   KillAll();
@@ -796,7 +810,10 @@ TEST_F(NodeDiskTest, KnownGapButItGivesANewReaderNoView) {
   ASSERT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
   disk().Corrupt(kCatalogSnapshotFile, 40);
   Restart(0);
-  EXPECT_EQ(Call(0, kGetView, Encode(GetViewRequest())).status().code(), Code::kUnavailable);
+  const Result<Bytes> reply = Call(0, kGetView, Encode(GetViewRequest()));
+  ASSERT_TRUE(reply.ok()) << reply.status().message();
+  EXPECT_EQ(Decode<GetViewReply>(*reply)->view.value_or(View()).published, 1U);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
 TEST_F(NodeDiskTest, TwoNodesAreReadyWithoutALeaderOnlyOnTheWordOfMostWitnesses) {

@@ -12,6 +12,7 @@ class NodeLeaseTest : public NodeTest {
       if (!leads_) return reply(Status(Code::kNotLeader, "no leader"));
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
+      failing_[heartbeat.node.info.name] = heartbeat.witness.failing;
       HeartbeatReply answer = answer_;
       if (heartbeat.known != catalog().stamp) answer.catalog = Encode(catalog());
       reply(Encode(answer));
@@ -70,6 +71,7 @@ class NodeLeaseTest : public NodeTest {
   bool leads_ = true;
   HeartbeatReply answer_{.session = 1, .promise = Ballot{1, 0}, .vouches = true};
   std::map<std::string, Uid> disks_;
+  std::map<std::string, bool> failing_;
 };
 
 TEST_F(NodeLeaseTest, WitnessesThatHaveStoredTheirOwnReplacementVouchNoMore) {
@@ -154,6 +156,15 @@ TEST_F(NodeLeaseTest, ALeadersWordCountsOnlyWithItsCatalog) {
   EXPECT_EQ(CountUnmarked(), 0);
 }
 
+TEST_F(NodeLeaseTest, AWitnessWhoseWriteHangsSaysThatItIsFailing) {
+  nodes_[0]->Hang(Lane::kCatalog, 5 * kAmpleTime / 2);
+  answer_.promise = Ballot{2, 0};
+  for (const bool failing : {false, true, false}) {
+    Lead();
+    EXPECT_EQ(failing_["a"], failing);
+  }
+}
+
 TEST_F(NodeLeaseTest, ACommandIsStoredAtOnce) {
   catalog().caller_limits["barred"] = 0;
   ++catalog().command_count;
@@ -167,6 +178,14 @@ TEST_F(NodeLeaseTest, ANodeWithALeaderTakesNoOtherLeadersCatalogFromACaller) {
   Catalog copy = Rehearsed();
   copy.witnesses = {{"c", {9, 9}}};
   EXPECT_FALSE(TakesFromCaller(copy));
+}
+
+TEST_F(NodeLeaseTest, AMemberThatHasGoneOverToACopyTakesNoOtherWithIt) {
+  nodes_[1]->Kill(/*power_cut=*/false);
+  const Bytes news = Encode(CatalogNews{Rehearsed().stamp, Encode(Rehearsed())});
+  network_.Listen("host-b", life_, [news](uint16_t, const Bytes&, const ReplyTask& reply) { reply(news); });
+  simulator_.RunFor(kAmpleTime);
+  for (const size_t node : {0, 2}) EXPECT_EQ(nodes_[node]->catalogs().known().stamp, catalog().stamp);
 }
 
 TEST_F(NodeLeaseTest, NorDoesOneThatHearsTheSameDiskElsewhere) {

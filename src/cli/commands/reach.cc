@@ -21,6 +21,17 @@ std::vector<std::string> NameThoseThatAnswer(std::vector<std::string> addresses,
   return addresses;
 }
 
+std::optional<std::string> CheckLeadersLevel(const std::string& leader,
+                                             const std::vector<std::string>& controllers,
+                                             const Security& security) {
+  for (const Result<Hello>& hello : GreetAll(controllers, security, kPatience)) {
+    if (!hello.ok() || hello->name != leader || hello->highest_level >= kHighestLevel) continue;
+    return Cat("the leader, ", leader,
+               ", runs an older release, and cannot say which other servers do: upgrade it");
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> CheckReach(const ClusterStatus& status, const Security& security) {
   std::vector<NodeInfo> servers;
   for (const RouterStatus& router : status.routers) {

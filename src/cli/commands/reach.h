@@ -17,4 +17,9 @@ std::vector<std::string> NameThoseThatAnswer(std::vector<std::string> addresses,
 // Returns a warning about those that do not answer there under their own name.
 std::optional<std::string> CheckReach(const ClusterStatus& status, const Security& security);
 
+// A warning if the leader runs an older release than this program. Such a leader names no server that does.
+std::optional<std::string> CheckLeadersLevel(const std::string& leader,
+                                             const std::vector<std::string>& controllers,
+                                             const Security& security);
+
 }  // namespace sheaf

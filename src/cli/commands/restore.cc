@@ -16,10 +16,12 @@ namespace {
 struct RestoreFlags {
   std::string id;
   std::string folder;
+  bool rehearsal = false;
   bool json = false;
 };
 
-Result<std::optional<Catalog>> Stamp(const std::filesystem::path& folder, const Uid& founding) {
+Result<std::optional<Catalog>> Stamp(const std::filesystem::path& folder, const Uid& founding,
+                                     RestoreKind kind) {
   if (std::error_code error; !std::filesystem::is_directory(folder, error))
     return Error(Code::kNotFound, error ? error.message() : "it is not a folder");
   // The node could not read files that another user has written.
@@ -28,7 +30,7 @@ Result<std::optional<Catalog>> Stamp(const std::filesystem::path& folder, const 
     return Error(Code::kPermissionDenied, "its files belong to user ", file.st_uid,
                  ": run this as that user");
   SHEAF_ASSIGN(const std::unique_ptr<Env> env, OpenDiskEnv(folder));
-  return StampFolder(*env, founding);
+  return StampFolder(*env, founding, kind);
 }
 
 Status RunRestore(const RestoreFlags& flags) {
@@ -36,7 +38,8 @@ Status RunRestore(const RestoreFlags& flags) {
   if (founding.empty())
     return Error(Code::kInvalidArgument,
                  "--id takes the 32 hexadecimal digits that sheaf init --restore prints");
-  const Result<std::optional<Catalog>> stamped = Stamp(flags.folder, founding);
+  const Result<std::optional<Catalog>> stamped =
+      Stamp(flags.folder, founding, flags.rehearsal ? RestoreKind::kRehearsal : RestoreKind::kReplacement);
   if (!stamped.ok()) return stamped.status().Within(Cat("cannot stamp ", flags.folder));
   const std::optional<Catalog>& catalog = *stamped;
   const uint64_t version =
@@ -58,6 +61,8 @@ void AddRestoreCommand(Command& parent) {
   parent.Add("restore", "Stamp a stopped shard node's restored folder for the cluster that will serve it")
       .Required("--id", &flags.id, "What sheaf init --restore printed")
       .Required("DATA_DIR", &flags.folder, "The node's data folder")
+      .Option("--rehearsal", &flags.rehearsal,
+              "The original lives on, so its readers must never follow this copy")
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunRestore(flags); });
 }

@@ -212,6 +212,8 @@ Status RunStatus(const StatusFlags& flags) {
     SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster));
     SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
     if (auto warning = CheckReach(status, security)) status.warnings.push_back(*std::move(warning));
+    if (auto warning = CheckLeadersLevel(status.leader, config.controllers, security))
+      status.warnings.push_back(*std::move(warning));
   }
   flags.json ? PrintJson(StatusJson(status)) : PrintStatusText(status, flags.all);
   return {};

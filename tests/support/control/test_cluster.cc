@@ -290,6 +290,7 @@ void TestCluster::SendHeartbeat(FakeNode& node, Heartbeat report) {
   if (checks_addresses) report.process = node.incarnation.high;
   report.sequence = ++node.sequence;
   report.ancestors = node.known.ancestors;
+  report.leapt_unix_s = node.leapt_unix_s;
   report.has_met_heir = node.has_met_heir;
   report.session = node.session;
   report.catching_up = node.catching_up && node.level > kLowestServerLevel;
@@ -301,7 +302,8 @@ void TestCluster::SendHeartbeat(FakeNode& node, Heartbeat report) {
                     if (sequence != node.sequence || !node.running) return;
                     node.waiting = false;
                     if (!bytes.ok()) return;
-                    Obey(node, *Decode<HeartbeatReply>(*bytes));
+                    const HeartbeatReply reply = *Decode<HeartbeatReply>(*bytes);
+                    if (node.gets_saves || reply.to_witness.empty()) Obey(node, reply);
                   });
 }
 

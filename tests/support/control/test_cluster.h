@@ -26,7 +26,7 @@ struct FakeNode {
   bool repairing = false;      // while stalled, it says that a long repair is the cause
   bool advances = false;       // while stalled, its count of progress rises all the same
   bool is_outrun = false;
-  bool deletes = true;         // otherwise it keeps, and reports, the copies that it is released from
+  bool deletes = true;  // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
   bool sends_catalogs = true;
   uint32_t clients = 0;
@@ -60,6 +60,8 @@ struct FakeNode {
   bool waiting = false;
   bool catching_up = true;
   bool has_met_heir = false;
+  int64_t leapt_unix_s = 0;
+  bool gets_saves = true;  // otherwise large packets are lost on their way to it
   Bytes last_report;
 };
 

@@ -132,6 +132,19 @@ Result<std::vector<std::string>> MemoryEnv::List() {
   return names;
 }
 
+Status MemoryEnv::Overwrite(const std::string& name, ByteSpan content) {
+  const std::scoped_lock lock(mutex_);
+  SHEAF_TRY(AdmitChangeLocked());
+  if (!folder_.contains(name)) ChangeFolderLocked({"", name, std::make_shared<Inode>()});
+  Inode& inode = *folder_.at(name);
+  const size_t growth = content.size() - std::min(content.size(), inode.content.size());
+  if (growth > 0 && capacity_bytes_ && TotalBytesLocked() + growth > *capacity_bytes_)
+    return Error(Code::kNoSpace, "the simulated disk is full");
+  inode.content.replace(0, content.size(), AsText(content));
+  inode.durable_bytes = fail_syncs_ ? 0 : inode.content.size();
+  return fail_syncs_ ? Error(Code::kIoError, "the simulated disk cannot sync") : Status();
+}
+
 Status MemoryEnv::Rename(const std::string& from, const std::string& to) {
   const std::scoped_lock lock(mutex_);
   SHEAF_TRY(AdmitChangeLocked());

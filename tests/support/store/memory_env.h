@@ -21,6 +21,7 @@ class MemoryEnv final : public Env {
   Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override;
   Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override;
   Result<std::vector<std::string>> List() override;
+  Status Overwrite(const std::string& name, ByteSpan content) override;
   Status Rename(const std::string& from, const std::string& to) override;
   Status Remove(const std::string& name) override;
   Status SyncFolder() override;
