@@ -115,6 +115,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
 | [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |
 | [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
+| [one-rule-for-leases](one-rule-for-leases.md) | 2027-01-09 | A lease lasts 3 s from when most witnesses' own disks had stored nothing newer. | `src/shard/gossip.h`, `src/base/lease_clock.h` | Stands |
+| [histories-that-look-alike](histories-that-look-alike.md) | 2027-01-09 | Only recorded descent, or an administrator, chooses between histories. | `src/control/proof.h`, `src/shard/gossip.h` | Stands |
 | [cold-starts](cold-starts.md) | 2027-01-08 | A restarted witness catches up before it counts, and a cold start moves the numbers to the clock. | `src/control/proof.h`, `src/control/numbering.h` | Stands |
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
 | [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/engine/cluster_judge.h` | Stands |

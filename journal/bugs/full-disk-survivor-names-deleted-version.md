@@ -8,3 +8,5 @@ If that node then restarts with no leader and no peer, its catalog calls the del
 **Open.** Keeping the copy would wedge every disk that Sheaf itself has filled, and would turn this error into a stale answer. Room set aside for the catalog would be a change of format.
 
 **Test.** `NodeDiskTest.KnownGapALoneSurvivorWhoseDiskStayedFull…`.
+
+**Since [fixed](full-disk-survivor-serves-nothing.md).**

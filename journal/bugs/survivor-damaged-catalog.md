@@ -9,3 +9,5 @@
 **Test.** `NodeDiskTest.TheLastReplicaAnswersEveryReaderThoughItsCatalogIsDamaged`.
 
 **Cost.** One appended field in `copies`. Copies that an earlier release sealed lack it.
+
+**New readers have [since been served too](survivor-refuses-new-readers.md).**

@@ -8,3 +8,5 @@ From then on the copy's history no longer followed the spare's.
 **Likely cause,** not reproduced. The live spare took the copy's first catalog and passed it on. `Proof::IsOfCopy` knows a copy only by a branch, and there is none until `recover`.
 
 **Open.** A stamped restore has another cluster ID, and so lacks this window. The test was left as it is, and can fail again under such load.
+
+**Since [fixed](unstamped-rehearsal-ruins-live-cluster.md).**

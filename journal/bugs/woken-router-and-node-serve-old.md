@@ -13,3 +13,5 @@ should, and served the old version, in up to 4 of 5 rounds.
 **Cost.** A reading of the clock for each reply, and readers avoid a node for 3 s after a pause of 1.5 s.
 
 A node that runs on while cut off has [a bug of its own](node-just-cut-off.md).
+
+**`PauseWatch` has since given way to [one rule for leases](../one-rule-for-leases.md).**

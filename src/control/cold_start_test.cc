@@ -1,4 +1,6 @@
 // Elections at which most witnesses have restarted, and so may have gone back in time.
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -123,19 +125,20 @@ TEST_F(ColdStart, ANodeWhoseReleaseLacksTheFieldCountsAsCaughtUp) {
   EXPECT_FALSE(Decode<Heartbeat>(Encode(Empty()))->catching_up);
 }
 
-// An assumption, as is the next: nothing tells these runs from a power cut.
-TEST_F(ColdStart, ClocksThatRepeatTheVeryMillisecondRepeatTheNumber) {
+// Nothing tells this run or the next from a power cut.
+TEST_F(ColdStart, KnownGapClocksThatRepeatTheVeryMillisecondRepeatTheNumber) {
   const Moment moment = Snapshot();
   StartFrom(moment);
   const uint64_t lost = *Publish(Replace("lost"));
   SetClocks(kNoonS);
   StartFrom(moment);
-  EXPECT_THAT(Publish(Replace("other")), IsVersion(lost));
+  const uint64_t other = *Publish(Replace("other"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(other, lost), "lost");
 }
 
-TEST_F(ColdStart, ADeltaNeedsNoBaseIfNothingShowsTheRestore) {
+TEST_F(ColdStart, KnownGapADeltaNeedsNoBaseIfEtcdWentBackWithTheDisks) {
   LoseVersion2();
-  EXPECT_THAT(*Patch("delta"), IsByClock());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Patch("delta"), NeedsBase()), ", ok");
 }
 
 TEST(ColdStartBeforeAnyVersion, MovesTheNumberUnlessItIs1) {

@@ -346,7 +346,9 @@ bool Proof::HaveAllWitnessesReported() const {
     const auto outsider = outsiders_.nodes().find(witness.name);
     if (outsider == outsiders_.nodes().end()) return true;
     const CatalogStamp& stamp = outsider->second.stamp;
-    return stamp.cluster == newest_->stamp.cluster && IsAheadInForce(stamp);
+    const std::vector<Uid>& ancestors = outsider->second.ancestors;
+    return stamp.cluster == newest_->stamp.cluster && IsAheadInForce(stamp) &&
+           (ancestors.empty() || ancestors.front() == newest_->cluster().origin());
   };
   return NameWitnesses(*newest_, may_know_better).empty();
 }

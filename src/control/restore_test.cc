@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 #include "model/caller_messages.h"
 #include "protocol/restored_catalog.h"
@@ -498,13 +500,13 @@ INSTANTIATE_TEST_SUITE_P(InAnyOrder, LeftOutSpare,
                                            Names{"s0r0", "s0r1", "spare", "s0r2"},
                                            Names{"s0r0", "s0r1", "s0r2", "spare"}));
 
-// An assumption (docs/start/guarantees.md): it looks as if the others had only missed a publish.
-TEST_F(UnstampedRestore, ANodeThatWasLeftOutBringsItsLaterCatalog) {
+// It looks as if the others had only missed a publish.
+TEST_F(UnstampedRestore, KnownGapANodeThatWasLeftOutBringsItsLaterCatalog) {
   const Disks disks = Snapshot();
   ReplaceNodes(3);
   ASSERT_THAT(Publish(Replace("later")), IsVersion(2));
   RestoreUnstamped(disks, {"new0", "s0r0", "s0r1", "s0r2", "new1", "new2"});
-  EXPECT_THAT(Retained(), ::testing::Contains(2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Retained(), ElementsAre(1)), "{ 1, 2 }");
 }
 
 }  // namespace

@@ -210,6 +210,22 @@ TEST_F(DirectoryAfterRestores, SoDoesOneThatReachesOnlyARouter) {
   ExpectToFollowEach({.routers = {node_.address()}});
 }
 
+TEST_F(DirectoryAfterRestores, AModelThatTheSnapshotsLackIsSaidToBeLost) {
+  node_.SetFounding(kOld);
+  node_.SetView(ViewOf("ctr", 1, 5, 5));
+  ClusterConfig config{.seeds = {node_.address()}};
+  config.model = "ctr";
+  Start(config);
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  View restored = ViewOf("ctr", kDefaultModel, 9, 9);
+  restored.cluster = kNew;
+  restored.ancestors = {kOld};
+  node_.SetFounding(kNew, {kOld});
+  node_.SetView(restored);
+  ASSERT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
+  EXPECT_THAT(directory_->outage().message(), HasSubstr("lost in a restore"));
+}
+
 TEST_F(DirectoryAfterRestores, ARouterLeavesOneThatNeverGaveItAVersion) {
   Become({.founding = kOld}, 5);
   Start({.seeds = {node_.address()}}, /*in_router=*/true);

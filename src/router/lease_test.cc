@@ -6,6 +6,7 @@
 
 #include "protocol/leader_notice.h"
 #include "router/fake_cluster.h"
+#include "router/served_models.h"
 
 namespace sheaf {
 namespace {
@@ -101,6 +102,24 @@ TEST(Routers, OneWhoseNodesLackAVersionThatTheLeaderNamesRefusesUntilTheyHaveIt)
   EXPECT_FALSE(router.Readiness().ok());
   cluster.Publish();
   EXPECT_TRUE(comes_to_give(2));
+}
+
+TEST(Routers, AModelThatHasNoViewYetHoldsBackOnlyItsOwnVersion) {
+  FakeCluster cluster;
+  const std::unique_ptr<ServedModels> models = *ServedModels::Start(
+      {.cluster = {.seeds = {cluster.nodes[0]->address()}}, .router_name = "router", .threads = 1},
+      Security::Insecure({.role = Role::kRouter}));
+  const auto await = [](const auto& condition) {
+    for (const Time give_up = Now() + 60s; !condition(); std::this_thread::sleep_for(5ms))
+      ASSERT_LT(Now(), give_up);
+  };
+  await([&] { return models->Follow().version == 1; });
+  cluster.ListModel("new", 1);
+  await([&] {
+    models->Follow();
+    return models->With(uint32_t{1}, [](ServedModel&) {});
+  });
+  EXPECT_EQ(models->Follow().version, 1U);
 }
 
 TEST(Routers, OneThatHasALeaderTakesNoNoticeOfAnother) {

@@ -94,7 +94,7 @@ bool ServedModels::Match(const View& view) {
     named_.push_back(*std::move(model));
   }
   if (named_.size() != view.models.size()) return false;
-  matched_through_ = view.published;
+  matched_through_ = std::max(view.published, view.mark());
   return true;
 }
 

@@ -59,6 +59,7 @@ Status WriteSpareCatalog(Env& env, const Catalog& catalog) {
   SHEAF_TRY(env.Overwrite(kSpareCatalogFile, AsBytes(content)));
   if (size.ok() && *size >= 2 * content.size()) return {};
   content.resize(RoundUp(3 * content.size(), kDiskBlockBytes));
+  SHEAF_TRY(env.SyncFolder());
   return env.Overwrite(kSpareCatalogFile, AsBytes(content));
 }
 

@@ -113,7 +113,10 @@ TEST_F(RestoredFolder, AnEmptyFolderIsRefused) {
 
 TEST_F(RestoredFolder, ManyRestoresKeepTheOriginAndTheParent) {
   Catalog catalog = control_.catalog;
-  for (uint64_t restore = 1; restore <= 300; ++restore) ASSERT_TRUE(Refound(catalog, {99, restore}).ok());
+  for (uint64_t restore = 1; restore <= 300; ++restore) {
+    catalog.just_restored = false;  // A leader has saved it.
+    ASSERT_TRUE(Refound(catalog, {99, restore}).ok());
+  }
   EXPECT_EQ(catalog.cluster().origin(), parent());
   EXPECT_TRUE(catalog.cluster().DescendsFrom({99, 299}));
   EXPECT_LT(Encode(catalog.cluster()).size(), 1024U);

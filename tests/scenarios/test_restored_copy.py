@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import eventually
 from tests.scenarios.restoring import start_stamped
 from tests.scenarios.support import Cluster, new_rows, replicas
@@ -122,9 +123,22 @@ def test_a_copy_does_not_replace_a_cluster_whose_witnesses_were_down(live: Clust
 
 
 @UNSTAMPED
-def test_by_assumption_a_lone_spare_takes_an_unstamped_copy_for_its_own(live: Cluster, copy: Cluster) -> None:
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it looks as if the witnesses had moved")
+def test_a_lone_spare_does_not_take_an_unstamped_copy_for_its_own(live: Cluster, copy: Cluster) -> None:
     let_the_copy_call_a_lone_spare(live, copy)
-    assert live.metric(spare_of(live), "sheaf_shard_version") > 1
+    version = live.metric(spare_of(live), "sheaf_shard_version")
+    must_hold(version == 1, version)
+
+
+@UNSTAMPED
+def test_a_spare_that_has_does_not_pass_it_on(live: Cluster, copy: Cluster) -> None:
+    let_the_copy_call_a_lone_spare(live, copy)
+    live.start(*SEATED)
+    time.sleep(GOSSIP_S)
+    live.start(*live.names("controller"))
+
+    assert eventually(lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare_of(live)]])
+    assert [live.metric(name, "sheaf_shard_version") for name in SEATED] == [1, 1, 1]
 
 
 @STAMPED

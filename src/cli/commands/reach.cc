@@ -32,6 +32,23 @@ std::optional<std::string> CheckLeadersLevel(const std::string& leader,
   return std::nullopt;
 }
 
+Status CheckStopped(const ClusterStatus& status, const Security& security, std::vector<std::string> lost) {
+  for (const OtherHistory& history : status.recovery.other_histories)
+    std::erase_if(lost, [&](const std::string& name) { return Lists(history.nodes, name); });
+  for (const ForeignNode& refused : status.recovery.foreign) std::erase(lost, refused.name);
+  std::vector<std::string> addresses;
+  for (const NodeStatus& each : status.nodes) {
+    if (each.up) std::erase(lost, each.node.info.name);
+    if (Lists(lost, each.node.info.name)) addresses.push_back(each.node.info.address);
+  }
+  std::vector<std::string> running = NameThoseThatAnswer(std::move(addresses), security);
+  std::erase_if(running, [&](const std::string& name) { return !Lists(lost, name); });
+  if (running.empty()) return {};
+  return Error(Code::kConflict,
+               "these nodes are running, though the leader does not hear them: ", JoinNames(running),
+               ". Mend the network, or stop them before you accept their loss");
+}
+
 std::optional<std::string> CheckReach(const ClusterStatus& status, const Security& security) {
   std::vector<NodeInfo> servers;
   for (const RouterStatus& router : status.routers) {

@@ -22,4 +22,8 @@ std::optional<std::string> CheckLeadersLevel(const std::string& leader,
                                              const std::vector<std::string>& controllers,
                                              const Security& security);
 
+// kConflict if one of these nodes answers, though the leader does not hear it. Nodes that are only cut off
+// would go on vouching for their version to each other.
+Status CheckStopped(const ClusterStatus& status, const Security& security, std::vector<std::string> lost);
+
 }  // namespace sheaf

@@ -57,24 +57,6 @@ std::vector<std::string> NameSeeds(const ClusterConfig& config, const ClusterSta
   return seeds;
 }
 
-// Nodes that are only cut off from the leader would go on vouching for their version to each other.
-Status CheckStopped(const ClusterStatus& status, const Security& security, std::vector<std::string> lost) {
-  for (const OtherHistory& history : status.recovery.other_histories)
-    std::erase_if(lost, [&](const std::string& name) { return Lists(history.nodes, name); });
-  for (const ForeignNode& refused : status.recovery.foreign) std::erase(lost, refused.name);
-  std::vector<std::string> addresses;
-  for (const NodeStatus& each : status.nodes) {
-    if (each.up) std::erase(lost, each.node.info.name);
-    if (Lists(lost, each.node.info.name)) addresses.push_back(each.node.info.address);
-  }
-  std::vector<std::string> running = NameThoseThatAnswer(std::move(addresses), security);
-  std::erase_if(running, [&](const std::string& name) { return !Lists(lost, name); });
-  if (running.empty()) return {};
-  return Error(Code::kConflict,
-               "these nodes are running, though the leader does not hear them: ", JoinNames(running),
-               ". Mend the network, or stop them before you accept their loss");
-}
-
 // After a restore the leader takes a new ballot, and awaits even live witnesses until they have answered it.
 Result<ClusterStatus> SettledStatus(ControlClient& control) {
   const Time give_up = Now() + 15s;

@@ -1,0 +1,55 @@
+# Only recorded descent, or an administrator, chooses between histories
+
+2027-01-09
+
+## The problem
+
+[A stamp](a-restore-makes-a-new-cluster.md) says which disks were restored, but only readers ever looked at it. A leader with no etcd counted heads, and a node knew a clone by how many addresses differed.
+The manual called what got through "assumptions". Model testers showed that [a healthy cluster took a rehearsal's rows](bugs/unstamped-rehearsal-ruins-live-cluster.md), and that [left-out nodes undid a stamped restore](bugs/left-out-nodes-win-empty-etcd.md).
+
+So each assumption was tried again, with one question: is there any evidence that Sheaf ignores?
+
+## Evidence that was being ignored
+
+| Evidence | What it now decides |
+|---|---|
+| A node has a leader, or witnesses to ask | It believes no caller in what they could tell it. |
+| One disk answers at one address, and a catalog has it at another | That catalog is a clone's. Before, it took most of the witnesses. |
+| A catalog's ancestors | A leader prefers the descendant, a left-out node marks its answers, and [an unrelated snapshot](bugs/restore-prefers-earlier-clusters-snapshot.md) is refused. |
+| etcd is lost or behind at a cold start | That is [a restore](bugs/delta-lands-on-restored-rows.md), since a power cut leaves etcd as it was. |
+| The leader's clock is ahead of the restored nodes' | [Theirs went back](bugs/restores-with-old-clocks-share-numbers.md). |
+| Most witnesses' wall clocks leap | They may have [resumed from snapshots of memory](bugs/number-reused-memory-snapshot.md). |
+| A folder has segments | [It is not empty](bugs/old-folder-counts-as-empty.md). |
+
+## Options that lost
+
+| Option | Why |
+|---|---|
+| A leader with proof takes no catalog that its own witnesses lack | Nodes whose loss was accepted must still give way. It asks instead whether the *offered* catalog's witnesses know it. |
+| A node with a leader takes no catalog at all from a caller | It does not need to be that strict: a catalog of its own leader's ballot, with no new address or note, cannot be a clone's. |
+| A refused node records that on its disk | A disk that may be another cluster's must stay unchanged. It remembers until it restarts. |
+| With etcd lost, always hear the nodes out for 3 s | Built. A witness that died within those 3 s then stopped publishing, since all must report, and an older test showed it. Only a cold start waits now: nodes that have been running know whether they have met an heir. |
+| `--base` after every cold start | It would stop every trainer after each power cut, and teach people to pass it blindly. |
+| Numbers in microseconds | An older controller would later number far below readers' floors. |
+| A large drawn jump at each restore | The next restore of the same snapshots would rank below this one half of the time. |
+| Each restored cluster numbers in a residue class of its own | Quick deltas would run ahead of the clock, with the same effect. |
+
+## What is left
+
+In each row the two runs give Sheaf the same disks, messages and clocks, and need different outcomes. Each has an expected failure in `tests/bugs/test_histories_that_look_alike.py`, unless it names another.
+
+| Harmful run | Harmless run that looks the same |
+|---|---|
+| Nodes and etcd go back together with no stamp, and a delta lands on the older rows. | A power cut at the snapshot's moment. The delta must go in. |
+| The same, before a local cluster's version 1, which is then given again. | A new local cluster that is restarted. It is promised to start at 1. |
+| Every clock goes back with the disks, or machines publish before their clocks are set, and a number is given again (`ColdStart.KnownGapClocks…`). | The first start from those disks. Only chance can part them. |
+| A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
+| A node that hears nobody else follows an unstamped clone (`test_restored_copy.py`). It no longer takes others with it. | Its witnesses have moved while it was away. |
+| Nodes whose loss was accepted, and that the command could not reach, vouch for each other. So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
+| An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
+| `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |
+| Publishing waits for a dead witness after a cold start, which one reboot can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |
+| Publishing waits after [half of the witnesses are wiped](bugs/most-witnesses-wiped.md). | They had the only record of a pin. |
+
+For the last two, narrowing the rule was considered: an intact etcd, or a witness that has stayed up, might speak for the dead one. But the witness that stayed up may have missed the save,
+and an old etcd looks intact. `ColdStart.EtcdAndADiskOfTheSameMomentAwaitTheWitnessThatKnowsBetter` is that very run.
