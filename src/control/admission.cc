@@ -275,8 +275,8 @@ Status KeepFirstBase(const Catalog& catalog, DraftRecord& draft) {
 // The catalog's size once every open draft has its parts and its candidate, and optionally with one more of
 // the largest version, as a rollback would add.
 size_t ProjectedBytes(const Catalog& catalog, bool with_rollback) {
-  // Events have a bound of their own, and must not use up the room for a way out.
-  size_t bytes = Encode(catalog).size() - Encode(catalog.events).size();
+  // Events and spent keys have bounds of their own, and must not use up the room for a way out.
+  size_t bytes = Encode(catalog).size() - Encode(catalog.events).size() - catalog.spent_keys.size();
   size_t largest = 0;
   for (const VersionRecord& version : catalog.versions) largest = std::max(largest, Encode(version).size());
   for (const DraftRecord& draft : catalog.drafts) {
@@ -394,7 +394,8 @@ Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Stat
   if (refusal.code() != Code::kNoSpace) return refusal;
   std::string message = refusal.message() + DescribeOccupants(catalog, draft.model);
   if (AddsShards(catalog, draft))
-    message += "; with more shards, or spares in more zones, new nodes could hold the full ones' shares meanwhile";
+    message +=
+        "; with more shards, or spares in more zones, new nodes could hold the full ones' shares meanwhile";
   if (draft.plan.lanes == 1) return {refusal.code(), message};
   return Error(
       refusal.code(), message, "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",

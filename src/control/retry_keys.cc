@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kRememberedTries = 1000;
 // Only a caller that is paused meanwhile needs an old one.
 constexpr size_t kRememberedCancels = 200;
+// One new key in five billion then looks spent.
+constexpr size_t kSpentKeyBytes = 6;
 
 // The bytes that format 1 hashed.
 struct Format1TableChange {
@@ -38,8 +40,21 @@ const Key* FindKey(const std::vector<Key>& keys, const std::string& model, const
   return found == keys.end() ? nullptr : &*found;
 }
 
+std::string ShortHash(uint64_t key_hash) {
+  return std::string(AsText(std::as_bytes(std::span(&key_hash, 1))).substr(0, kSpentKeyBytes));
+}
+
+bool IsSpent(const Catalog& catalog, const BeginDraft& request) {
+  const std::string hash = ShortHash(KeyHash(request.model, request.key));
+  for (size_t at = 0; at < catalog.spent_keys.size(); at += kSpentKeyBytes) {
+    if (catalog.spent_keys.compare(at, kSpentKeyBytes, hash) == 0) return true;
+  }
+  return false;
+}
+
+// Returns the hashes of the keys that made room.
 template <class Key>
-void Remember(const Catalog& catalog, std::vector<Key>& keys, const Key& key, size_t limit) {
+std::vector<uint64_t> Remember(const Catalog& catalog, std::vector<Key>& keys, const Key& key, size_t limit) {
   std::map<uint64_t, size_t> counts = {{ModelHash(kDefaultModelName), 0}};
   for (const auto& [name, model] : catalog.models) counts[ModelHash(name)] = 0;
   size_t without_model = 0;
@@ -52,7 +67,13 @@ void Remember(const Catalog& catalog, std::vector<Key>& keys, const Key& key, si
   };
   keys.push_back(key);
   for (const Key& each : keys) ++count_for(each);
-  std::erase_if(keys, [&](const Key& each) { return count_for(each)-- > limit; });
+  std::vector<uint64_t> evicted;
+  std::erase_if(keys, [&](const Key& each) {
+    if (count_for(each)-- <= limit) return false;
+    evicted.push_back(each.key_hash);
+    return true;
+  });
+  return evicted;
 }
 
 // Format 1 kept no checksum with a key. The tables that a version replaced have it, while they are retained.
@@ -140,7 +161,11 @@ Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request) {
   const auto open = std::ranges::find_if(catalog.drafts, [&](const DraftRecord& draft) {
     return draft.key == request.key && draft.model == request.model;
   });
-  if (open == catalog.drafts.end()) return false;
+  if (open == catalog.drafts.end()) {
+    if (!IsSpent(catalog, request)) return false;
+    return Error(Code::kConflict, "the key ", request.key, " was already published, over ", kRememberedKeys,
+                 " versions ago: if these rows are new, use a new key");
+  }
   if (open->kind == DraftKind::kPublish && open->part_count != request.parts)
     return AlreadyOpen(request.key, Cat(open->part_count, " parts, not ", request.parts));
   if (!matches(open->fingerprint)) return AlreadyOpen(request.key, kDifference);
@@ -203,8 +228,11 @@ void RememberTry(Catalog& catalog, const DraftRecord& draft) {
 void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number) {
   const uint64_t hash = KeyHash(draft.model, draft.key);
   std::erase_if(catalog.tried_keys, [&](const TriedKey& tried) { return tried.key_hash == hash; });
-  Remember(catalog, catalog.used_keys,
-           {hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model)}, kRememberedKeys);
+  const UsedKey used{hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model)};
+  std::string& spent = catalog.spent_keys;
+  for (const uint64_t evicted : Remember(catalog, catalog.used_keys, used, kRememberedKeys))
+    spent += ShortHash(evicted);
+  spent.erase(0, spent.size() - std::min(spent.size(), kSpentKeys * kSpentKeyBytes));
 }
 
 void RememberCancel(Catalog& catalog, const CancelDraft& request) {

@@ -51,8 +51,7 @@ TEST_F(RetryKeysTest, ARebalancesKeyThatWasStoredWithoutLanesStillMatches) {
   EXPECT_TRUE(IsRetry(catalog, request).ok());
 }
 
-// Open: journal/bugs/interrupted-rebalance-blocks-publish.md.
-TEST_F(RetryKeysTest, KnownGapARebalanceThatIsLeftBeforeItsCommitBlocksPublishes) {
+TEST_F(RetryKeysTest, ARebalanceWhoseCallerWasKilledEndsAtItsIdleTimeout) {
   const BeginDraft rebalance{.key = "left", .kind = DraftKind::kRebalance};
   ASSERT_TRUE(cluster_.Write(rebalance).ok());
   EXPECT_THAT(cluster_.Write(request_), FailsWith(Code::kUnavailable, "key left must end"));
@@ -136,6 +135,19 @@ TEST_F(RetryKeysTest, AKeyOfFormat1StillMatchesItsRequest) {
   EXPECT_TRUE(*IsRetry(catalog, request_));
   request_.tables[0].upserts = 3;
   EXPECT_FALSE(IsRetry(catalog, request_).ok());
+}
+
+TEST(SpentKeys, AKeyThatIsTooOldToAnswerIsRefusedAndTheirRoomIsBounded) {
+  Catalog catalog;
+  catalog.spent_keys.assign(6 * kSpentKeys, 'x');
+  for (uint64_t number = 1; number <= kRememberedKeys + 10; ++number)
+    RememberPublished(catalog, {.key = Cat("step-", number)}, number);
+  catalog = *Decode<Catalog>(Encode(catalog));
+  EXPECT_EQ(catalog.spent_keys.size(), 6 * kSpentKeys);
+  for (const char* key : {"step-1", "step-10"})
+    EXPECT_THAT(IsRetry(catalog, {.key = key}), FailsWith(Code::kConflict, "already published"));
+  EXPECT_FALSE(*IsRetry(catalog, {.key = "step-0"}));
+  EXPECT_FALSE(*IsRetry(catalog, {.key = "step-1", .model = "other"}));
 }
 
 }  // namespace

@@ -407,6 +407,8 @@ struct Catalog {
   bool just_restored = false;  // no leader has saved it since it got its founding
   NumberSet skipped_earlier;
   std::map<std::string, Reservation> reservations;  // by node
+  // Short hashes of the keys that have left `used_keys`, oldest first. An earlier leader may drop them.
+  std::string spent_keys;
   SHEAF_FIELDS(format, level, stamp, cluster_name, witnesses, incoming, lineage, discarded_histories,
                shard_count, replica_count, members, replicas, routers, versions, drafts, next_number,
                next_serial, discarded, history, used_keys, default_model.fixed_lanes, default_model.traffic,
@@ -414,7 +416,7 @@ struct Catalog {
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
                commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
-               skipped_earlier, reservations)
+               skipped_earlier, reservations, spent_keys)
 
   // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
   NumberSet Skipped() const;

@@ -30,6 +30,7 @@ inline constexpr uint16_t kBeginRebalance = 115;  // BeginDraft -> DraftStatus
 inline constexpr Duration kControlHold = 1s;
 inline constexpr Duration kDefaultIdleTimeout = 30s;
 inline constexpr size_t kRememberedKeys = 2000;  // of each model's published versions
+inline constexpr size_t kSpentKeys = 50'000;     // earlier ones of all models, which are only refused
 
 struct TableChange {
   std::string name;
