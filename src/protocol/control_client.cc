@@ -71,6 +71,11 @@ class Controllers {
   BlockingRpc rpc_;
 };
 
+void NameAttempt(BeginDraft& request) {
+  if (request.key.empty()) request.key = Uid::New().ToString();
+  if (request.attempt.empty()) request.attempt = Uid::New();
+}
+
 }  // namespace
 
 Status CheckKnowsVersions(const ClusterStatus& status) {
@@ -166,8 +171,7 @@ Status ControlClient::Report(const DraftStatus& status) const {
 }
 
 Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
-  if (request.key.empty()) request.key = Uid::New().ToString();
-  if (request.attempt.empty()) request.attempt = Uid::New();
+  NameAttempt(request);
   request.model = options_.model;
   const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
   Time give_up = Now() + options_.patience;
@@ -287,8 +291,15 @@ Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft, Uid attempt, Ti
 }
 
 Result<uint64_t> ControlClient::BeginAndCommit(BeginDraft request, bool wait_for_routers) {
-  SHEAF_ASSIGN(const DraftStatus draft, Begin(std::move(request)));
-  return Commit({{draft.id, draft.key}, wait_for_routers});
+  NameAttempt(request);
+  const Result<DraftStatus> draft = Begin(request);
+  if (options_.interrupted && options_.interrupted()) {
+    // Left uncommitted, the draft would hold up its model until its idle timeout.
+    SHEAF_ASSIGN(const DraftStatus ended, Cancel({.key = request.key}, request.attempt));
+    return ended.phase == DraftPhase::kAborted ? Result<uint64_t>(ended.error) : ended.number;
+  }
+  SHEAF_TRY(draft.status());
+  return Commit({{draft->id, draft->key}, wait_for_routers});
 }
 
 Result<ClusterStatus> ControlClient::GetStatus() { return Call<ClusterStatus>(kGetStatus, Empty()); }

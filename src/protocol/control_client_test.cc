@@ -66,6 +66,15 @@ TEST_F(ControlClientTest, LosingTheControlPlaneDuringACommitIsAnUnknownOutcome) 
   EXPECT_THAT(status.message(), ::testing::HasSubstr("key key"));
 }
 
+TEST_F(ControlClientTest, AnInterruptBeforeTheCommitCancelsTheDraft) {
+  interrupted_ = true;
+  const Result<uint64_t> number =
+      Client({InPhase(DraftPhase::kOpen), InPhase(DraftPhase::kAborted, {Code::kCancelled, "cancelled"})})
+          .BeginAndCommit({.kind = DraftKind::kRebalance});
+  EXPECT_EQ(number.status().code(), Code::kCancelled);
+  EXPECT_EQ(sent_.back().second, kCancelDraft);
+}
+
 TEST_F(ControlClientTest, AnInterruptEndsTheSearchForALeader) {
   interrupted_ = true;
   EXPECT_EQ(Client({}, 1h).Get(commit_.draft).status().code(), Code::kCancelled);

@@ -21,15 +21,16 @@ Command& AddModelCommand(Command& parent, std::string name, std::string descript
       .Option("--model", &flags.model, "The model, if it is not \"default\"");
 }
 
-Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags) {
+Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags,
+                                                           const std::function<bool()>& interrupted) {
   SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster, flags.model));
-  auto progress = [last = std::string()](const DraftStatus& draft) mutable {
+  auto progress = [interrupted, last = std::string()](const DraftStatus& draft) mutable {
     const std::string line =
         Cat(DraftPhaseName(draft.phase), draft.detail.empty() ? "" : ": ", draft.detail, "\n");
     if (line != std::exchange(last, line)) std::cerr << line;
-    return true;
+    return !interrupted || !interrupted();
   };
-  return ControlClient::Connect(config, {.progress = progress});
+  return ControlClient::Connect(config, {.progress = progress, .interrupted = interrupted});
 }
 
 std::string UtcText(int64_t unix_s) {

@@ -22,7 +22,8 @@ Command& AddClusterCommand(Command& parent, std::string name, std::string descri
 Command& AddModelCommand(Command& parent, std::string name, std::string description, ClusterFlags& flags);
 
 // A client that says on standard error what a long wait is for.
-Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags);
+Result<std::unique_ptr<ControlClient>> ConnectWithProgress(const ClusterFlags& flags,
+                                                           const std::function<bool()>& interrupted = {});
 
 // "2026-01-06T12:00:00Z"
 std::string UtcText(int64_t unix_s);

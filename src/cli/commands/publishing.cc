@@ -20,14 +20,6 @@ constexpr Duration kLogPeriod = 5s;
 
 std::atomic<bool> stop_requested = false;
 
-void CatchStopSignalsOnce() {
-  struct sigaction action{};
-  action.sa_handler = [](int) { stop_requested = true; };
-  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
-  sigaction(SIGINT, &action, nullptr);
-  sigaction(SIGTERM, &action, nullptr);
-}
-
 Result<uint32_t> ParseDim(std::string_view text) {
   const std::optional<uint32_t> dim = ParseNumber<uint32_t>(text);
   if (dim.value_or(0) == 0) return Error(Code::kInvalidArgument, "\"", text, "\" is not a dimension");
@@ -163,6 +155,14 @@ PublisherOptions StartPublishing(const ClusterFlags& flags) {
           .on_progress = ReportOnStderr("sent"),
           .interrupted = StopRequested,
           .model = flags.model};
+}
+
+void CatchStopSignalsOnce() {
+  struct sigaction action{};
+  action.sa_handler = [](int) { stop_requested = true; };
+  action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+  sigaction(SIGINT, &action, nullptr);
+  sigaction(SIGTERM, &action, nullptr);
 }
 
 bool StopRequested() { return stop_requested; }

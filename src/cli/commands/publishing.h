@@ -64,6 +64,8 @@ std::function<void(const Progress&)> ReportOnStderr(std::string verb);
 PublisherOptions StartPublishing(const ClusterFlags& flags);
 // Whether such a signal has come. Any thread may ask.
 bool StopRequested();
+// From now on, the first SIGINT or SIGTERM only makes that true.
+void CatchStopSignalsOnce();
 
 void PrintPublished(const ClusterFlags& flags, const Published& published);
 

@@ -1,6 +1,7 @@
 // sheaf rollback, promote and rebalance: new versions from rows that the cluster already holds.
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
+#include "cli/commands/publishing.h"
 
 namespace sheaf {
 namespace {
@@ -10,7 +11,8 @@ struct RepublishFlags : ClusterFlags {
 };
 
 Status Republish(const RepublishFlags& flags) {
-  SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags, StopRequested));
+  CatchStopSignalsOnce();
   SHEAF_ASSIGN(const uint64_t version, control->BeginAndCommit(flags.request));
   PrintVersion(flags, version);
   return {};
