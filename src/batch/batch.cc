@@ -237,7 +237,7 @@ void Batch::WriteCalls(CallWriter& writer) {
 // Calling
 
 ShardCallHeader Batch::HeaderOf(const CallWriter::Call& call, Duration remaining, Duration patience) const {
-  return {.flags = flags_,
+  return {.flags = static_cast<uint16_t>(flags_ & ~ShardCallHeader::kForCache),
           .model = version_->manifest().model_serial,
           .number = version_->number(),
           .version = version_->identity(),
@@ -245,7 +245,8 @@ ShardCallHeader Batch::HeaderOf(const CallWriter::Call& call, Duration remaining
           .id_count = call.id_count,
           .section_count = call.section_count,
           .remaining_us = Microseconds(std::max<Duration>(remaining, 1us)),
-          .patience_us = Microseconds(patience)};
+          .patience_us = Microseconds(patience),
+          .for_cache = (flags_ & ShardCallHeader::kForCache) != 0 ? 1U : 0U};
 }
 
 Bytes Batch::Encode(size_t number, Duration remaining, Duration patience) {

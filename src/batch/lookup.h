@@ -81,6 +81,7 @@ struct PendingLookup {
   bool names_model = false;
   bool superseded = false;         // that has happened, so its min_version exists
   bool fills_cache = false;        // skips the queue, and is left out of samples and metrics
+  bool relays_fill = false;        // a router's, for the cache of its caller
   bool checksums = false;          // only with fills_cache: each row is replaced by its RowChecksum
   LookupMeter* meter = nullptr;    // a client's; without one, it counts in the process's metrics
   AnswerMemory* memory = nullptr;  // optional

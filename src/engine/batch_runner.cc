@@ -42,6 +42,7 @@ bool HasRoom(const PendingLookup& lookup, const VersionRoutes& version, size_t& 
 
 uint16_t FlagsOf(const PendingLookup& lookup) {
   return (lookup.if_current ? ShardCallHeader::kIfCurrent : 0) |
+         (lookup.fills_cache || lookup.relays_fill ? ShardCallHeader::kForCache : 0) |
          (lookup.checksums ? ShardCallHeader::kChecksums : 0) |
          (lookup.request.allow_partial ? ShardCallHeader::kAllowPartial : 0);
 }

@@ -40,6 +40,8 @@ struct ShardCallHeader {
   // Each row of the reply is replaced by its RowChecksum, so that a cache can tell which of its own still
   // hold.
   static constexpr uint16_t kChecksums = 1U << 8;
+  // Only within a reader. It is sent as `for_cache`, since an earlier release refuses unknown flags.
+  static constexpr uint16_t kForCache = 1U << 15;
 
   uint16_t header_bytes = sizeof(ShardCallHeader);  // a multiple of 8
   uint16_t flags = 0;
@@ -51,10 +53,10 @@ struct ShardCallHeader {
   uint32_t section_count = 0;
   uint32_t remaining_us = 0;  // of the deadline; 0 for none
   uint32_t patience_us = 0;   // how long the caller would gladly wait, if that lets a server merge work
-  uint32_t unused = 0;
+  uint32_t for_cache = 0;     // 1 if no lookup waits for the rows
 
   // A call for the checksums of no rows only asks which version is current.
-  bool is_a_read() const { return id_count > 0 || (flags & kChecksums) == 0; }
+  bool is_a_read() const { return for_cache == 0 && (id_count > 0 || (flags & kChecksums) == 0); }
 };
 static_assert(sizeof(ShardCallHeader) == 56);
 

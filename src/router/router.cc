@@ -204,6 +204,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
                         .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
                        Now() - responder.waited(), nullptr);
   lookup.relayed = true;
+  lookup.relays_fill = header.for_cache != 0;
   lookup.sections = call.sections;
   lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
   lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};

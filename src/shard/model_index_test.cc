@@ -100,5 +100,14 @@ TEST_F(ModelIndexTest, AModelCountsAsReadForAMinute) {
   EXPECT_TRUE(index_.ReadInLastMinute(now + 61s).empty());
 }
 
+TEST_F(ModelIndexTest, FillingACacheIsNoRead) {
+  ASSERT_TRUE(
+      index_
+          .Admit({.model = kCtr, .number = 2, .version = IdentityOf(2), .id_count = 9, .for_cache = 1}, {},
+                 news_)
+          .ok());
+  EXPECT_TRUE(index_.ReadInLastMinute(Time() + 1h).empty());
+}
+
 }  // namespace
 }  // namespace sheaf
