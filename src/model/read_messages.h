@@ -36,11 +36,15 @@ struct GetViewRequest {
   bool lists_models = false;  // needs rights to all of them
   Uid known_cluster;          // the known view's founding, which the caller's connection may no longer have
   uint32_t senders_level = kLowestLevel;  // once decoded; this release always sends its own
+  // With `lists_models`: a shard node then lists those that the caller has rights to, and needs no others.
+  bool only_covered = false;
   auto fields() {
-    return std::tie(known, known_version, base, model, lists_models, known_cluster, senders_level);
+    return std::tie(known, known_version, base, model, lists_models, known_cluster, senders_level,
+                    only_covered);
   }
   auto fields() const {
-    return std::tie(known, known_version, base, model, lists_models, known_cluster, kHighestLevel);
+    return std::tie(known, known_version, base, model, lists_models, known_cluster, kHighestLevel,
+                    only_covered);
   }
 
   static GetViewRequest Knowing(const View& view) {

@@ -37,7 +37,8 @@ struct Subject {
 // A malformed request passes, and is refused where it is decoded.
 Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, const ModelIndex& models) {
   if (type == kGetView) {
-    const Result<GetViewRequest> asked = Decode<GetViewRequest>(request);
+    Result<GetViewRequest> asked = Decode<GetViewRequest>(request);
+    if (asked.ok() && asked->only_covered && !asked->base) asked->lists_models = false;
     return asked.ok() ? asked->CheckScope(scope) : Status();
   }
   if (type != kWriteRows && type != kFinishUpload && type != kScanTable) return {};
@@ -46,6 +47,14 @@ Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, 
   if (admitted.code() != Code::kVersionUnavailable) return admitted;
   // A draft that the catalog lacks takes no rows, and the agent says why.
   return type == kScanTable ? Status(Code::kNotFound, admitted.message()) : Status();
+}
+
+Result<Bytes> WithOnlyCovered(const ModelScope& scope, const Result<Bytes>& answer) {
+  SHEAF_TRY(answer.status());
+  SHEAF_ASSIGN(GetViewReply reply, Decode<GetViewReply>(*answer));
+  if (reply.view)
+    std::erase_if(reply.view->models, [&](const auto& model) { return !scope.Covers(model.first); });
+  return Encode(reply);
 }
 
 // A thread of low priority may lose its processor for long while it holds a connection's lock, so the agent
@@ -173,8 +182,16 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
       return responder.Send(Encode(Empty()));
     }
     if (type == kGetView) {
-      if (const Result<GetViewRequest> asked = Decode<GetViewRequest>(request); asked.ok())
-        security_.identity().NoteSeen(asked->known_cluster, asked->known_version);
+      const Result<GetViewRequest> asked = Decode<GetViewRequest>(request);
+      if (asked.ok()) security_.identity().NoteSeen(asked->known_cluster, asked->known_version);
+      if (asked.ok() && asked->only_covered) {
+        agent_loop_.Post([this, request, responder, scope = ModelScope(responder.models())] {
+          agent_.Handle(kGetView, request, [responder, scope](const Result<Bytes>& answer) {
+            responder.Finish(WithOnlyCovered(scope, answer));
+          });
+        });
+        return;
+      }
     }
     // Loading threads take the lock of the agent's queue, so a serving thread keeps away from it.
     if (const std::optional<Bytes> view = type == kGetView ? agent_.TryView(request) : std::nullopt) {

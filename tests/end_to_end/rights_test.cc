@@ -82,6 +82,20 @@ TEST(RightsTest, WithNoLeaderStatusDoesNotTakeARefusalOfItsCallerForAnOutage) {
   EXPECT_THAT(RunAs(cluster, Holder("certs/operator"), "status", {}), Prints(R"("under_replicated": 1)"));
 }
 
+TEST(RightsTest, WithNoLeaderStatusShowsJustTheModelsThatItsCallerHasRightsTo) {
+  TestCluster cluster({.shards = 1, .routers = 0});
+  ASSERT_OK(cluster->Up());
+  for (const char* model : {"ctr-1", "secret"})
+    ASSERT_THAT(cluster.Run("publish", {"--model", model, cluster.WriteVersion(0xa1)}), Succeeds());
+  ASSERT_THAT(
+      Sheaf({"certs", "--dir", cluster->CertsDir(), "--name", "team", "--right", "read", "--model", "ctr-*"}),
+      Succeeds());
+  ASSERT_OK(cluster->Stop({"controller-0", "controller-1", "controller-2"}));
+  const ProgramOutput status = RunAs(cluster, Holder("certs/team"), "status", {});
+  EXPECT_THAT(status, Prints("ctr-1"));
+  EXPECT_THAT(status, testing::Not(Prints("secret")));
+}
+
 TEST(RightsTest, ClientsWorksForAnyModelAndHidesOthersErrors) {
   TestCluster cluster({.shards = 1, .routers = 0});
   ASSERT_OK(cluster->Up());

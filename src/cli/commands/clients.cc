@@ -10,7 +10,6 @@
 #include "cli/json.h"
 #include "cli/text_table.h"
 #include "model/caller_messages.h"
-#include "net/keyring.h"
 
 namespace sheaf {
 namespace {
@@ -65,11 +64,7 @@ void CallerRow::Add(const CallerStatus& seen, Duration window) {
 
 Result<CallerSurvey> SurveyCallers(ClusterConfig config) {
   SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
-  // The view of any model lists the servers, even of one that does not exist.
-  if (const auto keys = security.keys(); keys && !keys->own.models.Covers(config.model)) {
-    const std::string& pattern = keys->own.models.patterns.front();
-    config.model = pattern.substr(0, pattern.find('*'));
-  }
+  config.model = SomeCoveredModel(security);
   SHEAF_ASSIGN(const View view, NodeProbe(config, security).FetchView());
   std::vector<NodeInfo> servers = view.nodes;
   servers.insert(servers.end(), view.routers.begin(), view.routers.end());

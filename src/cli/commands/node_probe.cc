@@ -6,12 +6,14 @@
 
 #include "base/random.h"
 #include "model/shard_call.h"
+#include "net/keyring.h"
 #include "net/resolver.h"
 
 namespace sheaf {
 namespace {
 
 constexpr std::chrono::microseconds kTimeout = 2s;
+constexpr int kMostTries = 5;  // while some seed is silent, and no other gives a view
 constexpr size_t kSecondOpinions = 16;
 
 bool IsOlder(const View& view, const View& other) {
@@ -87,10 +89,12 @@ Result<View> NodeProbe::FetchView() {
 }
 
 Result<std::vector<View>> NodeProbe::FetchAllViews() {
-  SHEAF_ASSIGN(const std::vector<View> listing, Fetch({{.lists_models = true}}));
-  std::vector<GetViewRequest> requests = {{}};
+  const std::string first = SomeCoveredModel(security_);
+  SHEAF_ASSIGN(const std::vector<View> listing,
+               Fetch({{.model = first, .lists_models = true, .only_covered = true}}));
+  std::vector<GetViewRequest> requests = {{.model = first}};
   for (const auto& [model, serial] : listing[0].models) {
-    if (model != kDefaultModelName) requests.push_back({.model = model});
+    if (model != first) requests.push_back({.model = model});
   }
   return requests.size() == 1 ? listing : Fetch(requests);
 }
@@ -100,6 +104,16 @@ Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& re
     return Error(Code::kInvalidArgument, "the configuration lists no seeds or routers");
   in_doubt_ = true;
   Result<std::vector<View>> views = FetchFrom(entry_points_, requests);
+  if (!views.ok()) {
+    // The seeds may all have been replaced, or disagree.
+    Result<std::vector<View>> from_leader =
+        FetchFrom(security_.resolver()->FindServers(controllers_, Resolver::kUsualPatience), requests);
+    if (from_leader.ok()) return from_leader;
+  }
+  const auto was_silent = [&](const std::string& address) { return silent_.erase(address) > 0; };
+  for (int tries = 1;
+       !views.ok() && tries < kMostTries && std::ranges::count_if(entry_points_, was_silent) > 0; ++tries)
+    views = FetchFrom(entry_points_, requests);
   if (views.ok()) {
     // The seeds that answered may be cut off from the rest.
     Result<std::vector<View>> others = FetchFrom(SomeOtherNodes(views->front()), requests);
@@ -107,12 +121,8 @@ Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& re
       if (IsOlder((*views)[i], (*others)[i])) (*views)[i] = std::move((*others)[i]);
     }
     for (View& view : *views) moved_seeds_.Move(view);
-    return views;
   }
-  // The seeds may all have been replaced, or disagree.
-  Result<std::vector<View>> from_leader =
-      FetchFrom(security_.resolver()->FindServers(controllers_, Resolver::kUsualPatience), requests);
-  return from_leader.ok() ? std::move(from_leader) : std::move(views);
+  return views;
 }
 
 std::vector<std::string> NodeProbe::SomeOtherNodes(const View& view) const {
@@ -238,6 +248,13 @@ std::vector<Result<Bytes>> NodeProbe::CallAll(uint16_t type, const std::vector<C
     if (replies[i].status().code() == Code::kDeadlineExceeded) silent_.insert(calls[i].address);
   }
   return replies;
+}
+
+std::string SomeCoveredModel(const Security& security) {
+  const auto keys = security.keys();
+  if (!keys || keys->own.models.Covers(kDefaultModelName)) return kDefaultModelName;
+  const std::string& pattern = keys->own.models.patterns.front();
+  return pattern.substr(0, pattern.find('*'));
 }
 
 Result<const VersionView*> ChooseVersion(const View& view, std::optional<uint64_t> number) {

@@ -42,7 +42,7 @@ class NodeProbe {
   Result<View> FetchView();
   // Whether no node under lease answered the last fetch, so that its views may be stale.
   bool in_doubt() const { return in_doubt_; }
-  // As FetchView(), for every model. It needs rights to all of them.
+  // As FetchView(), for every model that the caller has rights to. The first is SomeCoveredModel.
   Result<std::vector<View>> FetchAllViews();
 
   // Asks all at once. The replies are in the questions' order. A node that once gave none in time is not
@@ -82,6 +82,9 @@ class NodeProbe {
   std::map<std::string, Health> healths_;  // the same
   BlockingRpc rpc_;
 };
+
+// The default, if the caller has rights to it. It need not exist: the view of any model lists the servers.
+std::string SomeCoveredModel(const Security& security);
 
 // The retained version with that number, or the newest.
 Result<const VersionView*> ChooseVersion(const View& view, std::optional<uint64_t> number);

@@ -121,5 +121,18 @@ TEST(NodeProbe, WaitsForASilentNodeOnlyOnce) {
   EXPECT_LE(calls, 1);
 }
 
+TEST(NodeProbe, AsksASilentSeedAgain) {
+  EventLoop loop("seed");
+  Server server(loop, Security::Insecure({.role = Role::kShard, .name = "seed"}));
+  server.Handle(
+      kGetView, kAnyRight,
+      [ignored = std::make_shared<std::optional<Responder>>()](const Bytes&, const Responder& responder) {
+        if (*ignored) return responder.Reply(GetViewReply{Seed::ViewOf({}, 1)});
+        *ignored = responder;
+      });
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  EXPECT_TRUE(NodeProbe({.seeds = {server.address()}}, Security::Insecure()).FetchView().ok());
+}
+
 }  // namespace
 }  // namespace sheaf

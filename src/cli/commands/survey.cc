@@ -70,14 +70,8 @@ void ProbeHolders(NodeProbe& probe, const View& view, const VersionView& version
   status.shards = std::max(status.shards, version.manifest.plan.shards);
 }
 
-Result<std::vector<View>> FetchViews(NodeProbe& probe, bool of_all_models,
-                                     std::vector<std::string>& warnings) {
-  if (of_all_models) {
-    Result<std::vector<View>> views = probe.FetchAllViews();
-    if (views.status().code() != Code::kPermissionDenied) return views;
-    warnings.emplace_back(
-        "only the default model is shown: with no leader, the others need rights to all models");
-  }
+Result<std::vector<View>> FetchViews(NodeProbe& probe, bool of_all_models) {
+  if (of_all_models) return probe.FetchAllViews();
   SHEAF_ASSIGN(View view, probe.FetchView());
   return std::vector{std::move(view)};
 }
@@ -86,11 +80,11 @@ Result<ClusterStatus> AskShardNodes(const ClusterConfig& config, bool of_all_mod
   SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
   NodeProbe probe(config, security);
   ClusterStatus status;
-  SHEAF_ASSIGN(const std::vector<View> views, FetchViews(probe, of_all_models, status.warnings));
+  SHEAF_ASSIGN(const std::vector<View> views, FetchViews(probe, of_all_models));
   status.cluster = views[0].cluster;
   status.revision = views[0].revision;
   status.cluster_name = security.identity().cluster().name;
-  status.version = views[0].newest_number();
+  if (!of_all_models || views[0].model == kDefaultModelName) status.version = views[0].newest_number();
   ShortShards short_shards;
   for (const View& view : views) {
     for (const VersionView& version : view.versions)
