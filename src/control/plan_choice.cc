@@ -76,15 +76,36 @@ void Follow(const VersionRecord& pattern, std::vector<TableEntry>& entries) {
     entries.insert(entries.end(), others.begin(), others.end());
 }
 
+bool SomeReplicaLacks(const Term& term, const std::function<uint64_t(const NodeUsage&)>& needed_bytes) {
+  return std::ranges::any_of(term.catalog.replicas | std::views::join, [&](const std::string& name) {
+    const Heartbeat* report = term.fleet.LiveReport(name);
+    return report != nullptr && report->usage.memory_limit_bytes != 0 &&
+           needed_bytes(report->usage) > report->usage.memory_limit_bytes;
+  });
+}
+
 // Whether every replica could keep the versions of this plan, and rebuild it, beside what it has.
 bool NodesAfford(const Term& term, const PlannedPlacement& planned) {
   const uint32_t kept = std::max(term.catalog.keep_versions, term.options.keep_contents);
   const uint64_t needed = SizeNode(planned.plan, planned.tables, kept).memory_bytes;
-  return std::ranges::all_of(term.catalog.replicas | std::views::join, [&](const std::string& name) {
-    const Heartbeat* report = term.fleet.LiveReport(name);
-    return report == nullptr || report->usage.memory_limit_bytes == 0 ||
-           report->usage.memory_bytes + needed <= report->usage.memory_limit_bytes;
-  });
+  return !SomeReplicaLacks(term, [&](const NodeUsage& usage) { return usage.memory_bytes + needed; });
+}
+
+// Whether a plan takes more memory than the `other`, and so much that some replica could not keep the model's
+// versions and rebuild it beside the other models. A new model takes the place of its `predecessor`.
+bool CostsRebuilds(const Term& term, const PlannedPlacement& planned, const PlannedPlacement& other,
+                   const std::string& model, const std::string& predecessor = "") {
+  const Catalog& catalog = term.catalog;
+  const uint32_t kept = std::max(catalog.keep_versions, term.options.keep_contents);
+  const uint64_t own = SizeNode(planned.plan, planned.tables, kept).memory_bytes;
+  if (own <= SizeNode(other.plan, other.tables, kept).memory_bytes) return false;
+  uint64_t needed = own;
+  for (const VersionRecord* current : catalog.CurrentVersions()) {
+    const Manifest& manifest = current->manifest;
+    if (manifest.model != model && manifest.model != predecessor)
+      needed += SizeNode(manifest.plan, manifest.tables, kept).share_bytes;
+  }
+  return SomeReplicaLacks(term, [&](const NodeUsage&) { return needed; });
 }
 
 }  // namespace
@@ -131,7 +152,15 @@ Status ChoosePlan(const Term& term, const BeginDraft& request, uint32_t shards, 
     options.lanes = 1;
     SHEAF_ASSIGN(planned, PlanPlacement(entries, {}, options));
   } else if (traffic.requests > 0 && !(is_rebuild && stays)) {
-    SHEAF_ASSIGN(planned, PlanPlacement(entries, traffic, options, current));
+    SHEAF_ASSIGN(PlannedPlacement fitted, PlanPlacement(entries, traffic, options, current));
+    // Lanes that nobody asked for must not take the room for rebuilds.
+    const bool lanes_are_free = options.lanes == 0;
+    if (lanes_are_free && !stays) {
+      options.lanes = 1;
+      SHEAF_ASSIGN(planned, PlanPlacement(entries, {}, options));
+    }
+    if (!lanes_are_free || !CostsRebuilds(term, fitted, planned, draft.model, draft.terms.predecessor))
+      planned = std::move(fitted);
   }
   draft.plan = planned.plan;
   MarkLaned(planned.tables, draft);
@@ -178,6 +207,8 @@ std::optional<std::string> AdviseOnPlan(const Term& term, const Catalog& catalog
   options.lanes = std::min(catalog.Model(model).fixed_lanes, plan.shards);
   const Result<PlannedPlacement> planned = PlanPlacement(manifest.tables, traffic, options, plan);
   if (!planned.ok() || (planned->plan == plan && planned->tables == manifest.tables)) return std::nullopt;
+  if (options.lanes == 0 && CostsRebuilds(term, *planned, {plan, manifest.tables}, model))
+    return std::nullopt;
   if (now.busiest_shard_ratio > options.busiest_shard_ratio)
     return Cat("some shards serve over ", options.busiest_shard_ratio,
                " times the mean: run sheaf rebalance");

@@ -1,6 +1,7 @@
 #include "control/plan_choice.h"
 
 #include "control/test_cluster.h"
+#include "planner/sizing.h"
 
 namespace sheaf {
 namespace {
@@ -57,6 +58,15 @@ TEST_F(NewModelTest, GetsThePlanThatItsPredecessorsTrafficCallsFor) {
   const Plan made = PublishLike("default", "day1", {"busy", "huge"}).plan;
   EXPECT_GT(made.lanes, 1);
   EXPECT_EQ(made, Rebalance({}));
+}
+
+TEST_F(NewModelTest, GetsNoLanesThatItsNodesCouldNotRebuildAndNobodyAdvisesThem) {
+  const Manifest manifest = cluster_.Saved().Current()->manifest;
+  for (auto& [name, node] : cluster_.nodes)
+    node.memory_limit_bytes = SizeNode(manifest.plan, manifest.tables, 2).memory_bytes;
+  cluster_.Run(1s);
+  EXPECT_THAT(cluster_.GetStatus().warnings, testing::IsEmpty());
+  EXPECT_EQ(PublishLike("default", "day1", {"busy", "huge"}).plan, manifest.plan);
 }
 
 TEST_F(NewModelTest, MayBePublishedATableAtATime) {

@@ -10,6 +10,7 @@
 #include "control/durability.h"
 #include "control/holders.h"
 #include "planner/sizing.h"
+#include "protocol/model_room.h"
 
 namespace sheaf {
 namespace {
@@ -42,7 +43,8 @@ class Footprint {
     const Plan plan = manifest.plan;
     std::vector<TableEntry> tables;
     for (size_t i = 0; i < manifest.tables.size(); ++i) {
-      if (seen_.emplace(manifest.tables[i].name, version.tables[i].replaced_in, plan.shards, plan.lanes).second)
+      if (seen_.emplace(manifest.tables[i].name, version.tables[i].replaced_in, plan.shards, plan.lanes)
+              .second)
         tables.push_back(manifest.tables[i]);
     }
     for (uint32_t shard = 0; shard < std::min<size_t>(plan.shards, bytes_.size()); ++shard)
@@ -66,10 +68,15 @@ Status CheckRoom(const Term& term, const DraftRecord& draft, const Holders& repl
       if (report == nullptr) continue;
       const uint64_t limit = report->usage.memory_limit_bytes;
       const uint64_t room = limit - std::min(limit, report->usage.memory_bytes);
-      if (limit == 0 || needed <= room) continue;
-      Status refusal = Error(Code::kNoSpace, "shard ", shard, " on ", name, ": short of memory by ",
-                             needed - room, " bytes: ", needed, " more are needed, with ",
-                             report->usage.memory_bytes, " in use and a memory_limit_bytes of ", limit);
+      const RoomTerms terms =
+          ModelRoom().TermsFor(term.catalog, draft, shard, limit, report->usage.memory_bytes);
+      const uint64_t for_others = needed > terms.own_bytes ? terms.others_bytes : 0;
+      if (limit == 0 || needed + for_others <= room) continue;
+      Status refusal =
+          Error(Code::kNoSpace, "shard ", shard, " on ", name, ": short of memory by ",
+                needed + for_others - room, " bytes: ", needed, " more are needed, ",
+                for_others > 0 ? Cat("and ", for_others, " for other models' next publishes, ") : "", "with ",
+                report->usage.memory_bytes, " in use and a memory_limit_bytes of ", limit);
       if (AbortsDraft(term, shard, refusal, /*is_disk_failure=*/false, short_replicas)) return refusal;
     }
   }
@@ -145,7 +152,8 @@ bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
   uint64_t bytes = kept * shares_[*load.seat];
   for (const auto& [other, versions] : load.parked)
     bytes += std::min(std::min(versions, kept) * shares_[other], retained_[other]);
-  // Pinned and held ones often do share, so they count only as far as the node's memory or a rebuild bears out.
+  // Pinned and held ones often do share, so they count only as far as the node's memory or a rebuild bears
+  // out.
   const bool sealed = draft_ != nullptr && draft_->candidate &&
                       term_.fleet.Holds(node, draft_->candidate->manifest.identity, *load.seat);
   const uint64_t with_draft = report->usage.memory_bytes + (sealed ? 0 : WrittenBytes(*load.seat));
@@ -160,7 +168,8 @@ bool LooksFull(const Term& term, const std::string& node, const Manifest& manife
   const Heartbeat* report = term.fleet.LiveReport(node);
   if (report == nullptr || report->usage.memory_limit_bytes == 0) return false;
   // A model's versions may share most rows, so one that it holds of a shard stands for all.
-  std::map<std::pair<std::string_view, uint32_t>, const Manifest*> lacked{{{manifest.model, shard}, &manifest}};
+  std::map<std::pair<std::string_view, uint32_t>, const Manifest*> lacked{
+      {{manifest.model, shard}, &manifest}};
   for (const VersionRecord& version : term.catalog.versions | std::views::reverse) {
     for (uint32_t other = 0; other < version.holders.size(); ++other) {
       if (!Lists(version.holders[other], node)) continue;

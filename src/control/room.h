@@ -43,7 +43,7 @@ class ParkingRoom {
 
   const Term& term_;
   const DraftRecord* draft_ = nullptr;
-  bool replaces_ = false;  // the draft replaces some table
+  bool replaces_ = false;            // the draft replaces some table
   std::vector<uint64_t> shares_;     // by shard: the sum of each model's largest version or draft
   std::vector<uint64_t> set_aside_;  // by shard: the sum of the pinned and held contents
   std::vector<uint64_t> rebuilt_;    // by shard: what those take at least, once their tables are rebuilt

@@ -150,5 +150,17 @@ TEST_F(Parking, ANodeThatHasTheBaseIsChargedOnlyForWhatTheDraftWrites) {
   EXPECT_TRUE(cluster_.Holds(stand_in, 3, 0));
 }
 
+TEST_F(Parking, ADryRunLeavesOtherModelsTheRoomForTheirDeltas) {
+  BeginDraft request = TestCluster::Replace("dry");
+  request.model = "other";
+  request.dry_run = true;
+  request.tables[0].upserts = kRows;
+  for (const auto& [limit, code] : {std::pair(2.05, Code::kNoSpace), std::pair(3.0, Code::kOk)}) {
+    SetAllShares(1, limit);
+    cluster_.Run(1s);
+    EXPECT_EQ(cluster_.Call<DraftStatus>(kBeginDraft, request)->error.code(), code);
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

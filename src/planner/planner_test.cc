@@ -6,6 +6,8 @@
 #include <numeric>
 #include <set>
 
+#include "planner/sizing.h"
+
 namespace sheaf {
 namespace {
 
@@ -285,6 +287,20 @@ TEST(PlannerTest, RefusesImpossibleOptions) {
   EXPECT_FALSE(PlanPlacement({}, {}, {.shards = 4, .lanes = 5}).ok());
   EXPECT_FALSE(PlanPlacement({}, {}, {.shards = 4, .memory_factor = 0.5}).ok());
   EXPECT_TRUE(PlanPlacement({}, {}, {.shards = 1}).ok());
+}
+
+TEST(Sizing, NamesTheFixedLaneCountThatNeedsTheFewestShards) {
+  const TableShape shape{128, ElementType::kFloat16};
+  const std::vector<TableEntry> tables = {{"ad", shape, 400'000'000}, {"user", shape, 2'000'000'000}};
+  const Traffic traffic{.requests = 1, .ids = {{"ad", 3960}, {"user", 40}}};
+  const NodeLimits limits{.memory_bytes = 64'000'000'000, .cores = 32};
+  const auto plan = [&](uint32_t lanes) {
+    return *PlanForLimits(tables, traffic, {.lanes = lanes}, 2, 250'000, limits);
+  };
+  const std::optional<Plan> leaner = FindLeanerPlan(plan(0), traffic, {}, 2, 250'000, limits);
+  ASSERT_TRUE(leaner.has_value());
+  EXPECT_EQ(plan(leaner->lanes).plan, leaner);
+  for (uint32_t lanes = 0; lanes < 8; ++lanes) EXPECT_LE(leaner->shards, plan(lanes).plan.shards);
 }
 
 }  // namespace

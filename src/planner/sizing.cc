@@ -12,6 +12,7 @@ constexpr double kSpareMemory = 1.05;             // For uneven hashing, and a d
 constexpr uint64_t kCopiedIndexBytesPerRow = 10;  // That delta copies the whole index, which may grow.
 constexpr double kDiskPerLiveByte = 2.3;
 constexpr uint32_t kShardSteps = 100;  // The search goes up by a hundredth.
+constexpr uint32_t kMostLeanLanes = 16;
 // Fitted to separate machines, in journal/mixed-path-on-separate-machines.md.
 constexpr double kSecondsPerCall = 60e-6;
 constexpr double kSecondsPerByte = 0.75e-9;
@@ -25,6 +26,37 @@ uint64_t RowsOn(Plan plan, const TableEntry& table, uint32_t shard) {
 
 uint64_t Times(double factor, uint64_t bytes) {
   return static_cast<uint64_t>(factor * static_cast<double>(bytes));
+}
+
+struct Demand {
+  const std::vector<TableEntry>& tables;
+  const Traffic& traffic;
+  uint32_t keep_versions = 0;
+  uint64_t requests_per_s = 0;
+  NodeLimits limits;
+
+  bool IsMetBy(const PlannedPlacement& planned) const {
+    return SizeNode(planned.plan, planned.tables, keep_versions).memory_bytes <= limits.memory_bytes &&
+           (!limits.cores ||
+            CoresOfNode(planned.tables, traffic, planned.plan, requests_per_s) <= *limits.cores);
+  }
+};
+
+Result<std::optional<PlannedPlacement>> Search(const Demand& demand, PlannerOptions options,
+                                               uint64_t most_shards) {
+  const uint64_t on_one_shard = SizeNode({}, demand.tables, demand.keep_versions).memory_bytes;
+  auto untried = std::max<uint64_t>(
+      {on_one_shard / std::max<uint64_t>(demand.limits.memory_bytes, 1), options.lanes, 1});
+  std::optional<PlannedPlacement> found;
+  // Once a count fits, it goes back over those that the last step skipped.
+  for (uint64_t shards = untried; shards >= untried && shards <= most_shards;) {
+    options.shards = static_cast<uint32_t>(shards);
+    SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(demand.tables, demand.traffic, options));
+    if (demand.IsMetBy(planned)) found = std::move(planned);
+    if (!found) untried = shards + 1;
+    shards = found ? shards - 1 : std::min(untried + (shards / kShardSteps), most_shards);
+  }
+  return found;
 }
 
 }  // namespace
@@ -67,19 +99,24 @@ double CoresOfNode(const std::vector<TableEntry>& tables, const Traffic& traffic
 Result<PlannedPlacement> PlanForLimits(const std::vector<TableEntry>& tables, const Traffic& traffic,
                                        PlannerOptions options, uint32_t keep_versions,
                                        uint64_t requests_per_s, NodeLimits limits) {
-  const uint64_t on_one_shard = SizeNode({}, tables, keep_versions).memory_bytes;
-  const uint64_t fewest =
-      std::max<uint64_t>({on_one_shard / std::max<uint64_t>(limits.memory_bytes, 1), options.lanes, 1});
-  for (uint64_t shards = fewest; shards <= kMaxShards; shards += 1 + shards / kShardSteps) {
-    options.shards = static_cast<uint32_t>(shards);
-    SHEAF_ASSIGN(PlannedPlacement planned, PlanPlacement(tables, traffic, options));
-    if (SizeNode(planned.plan, planned.tables, keep_versions).memory_bytes > limits.memory_bytes) continue;
-    if (!limits.cores || CoresOfNode(planned.tables, traffic, planned.plan, requests_per_s) <= *limits.cores)
-      return planned;
-  }
+  SHEAF_ASSIGN(const auto planned,
+               Search({tables, traffic, keep_versions, requests_per_s, limits}, options, kMaxShards));
+  if (planned) return *planned;
   return Error(Code::kTooLarge, "nodes with ", limits.memory_bytes, " bytes",
                limits.cores ? Cat(" and ", *limits.cores, " cores") : "",
                " are too small: a cluster has at most ", kMaxShards, " shards");
+}
+
+std::optional<Plan> FindLeanerPlan(const PlannedPlacement& planned, const Traffic& traffic,
+                                   PlannerOptions options, uint32_t keep_versions, uint64_t requests_per_s,
+                                   NodeLimits limits) {
+  const Demand demand{planned.tables, traffic, keep_versions, requests_per_s, limits};
+  std::optional<Plan> leaner;
+  for (options.lanes = 1; options.lanes <= kMostLeanLanes; ++options.lanes) {
+    const auto found = Search(demand, options, leaner.value_or(planned.plan).shards - 1);
+    if (found.ok() && *found) leaner = (*found)->plan;
+  }
+  return leaner;
 }
 
 double BytesPerRequest(const std::vector<TableEntry>& tables, const Traffic& traffic) {

@@ -38,6 +38,12 @@ Result<PlannedPlacement> PlanForLimits(const std::vector<TableEntry>& tables, co
                                        PlannerOptions options, uint32_t keep_versions,
                                        uint64_t requests_per_s, NodeLimits limits);
 
+// The plan with the fewest shards that keeps to the same limits with a fixed lane count, if that has fewer
+// than `planned`. The planner prefers cheap requests to little memory.
+std::optional<Plan> FindLeanerPlan(const PlannedPlacement& planned, const Traffic& traffic,
+                                   PlannerOptions options, uint32_t keep_versions, uint64_t requests_per_s,
+                                   NodeLimits limits);
+
 // The IDs that a request sends, and the rows and statuses that it gets back, with no cache.
 double BytesPerRequest(const std::vector<TableEntry>& tables, const Traffic& traffic);
 

@@ -9,8 +9,8 @@
 #include <utility>
 
 #include "protocol/catalog.h"
+#include "protocol/model_room.h"
 #include "protocol/write_messages.h"
-#include "shard/model_room.h"
 #include "shard/peer_messages.h"
 #include "store/store.h"
 

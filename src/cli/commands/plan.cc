@@ -47,6 +47,7 @@ struct Proposal {
   Plan plan;
   std::vector<TableEntry> tables;
   Status refusal;  // that a publish would meet
+  std::optional<Plan> leaner;
 };
 
 // The file's keys are the flags' names. Its lists add to the flags, and its numbers yield to them.
@@ -145,7 +146,12 @@ Result<Proposal> PlanAlone(const PlanFlags& flags, const Input& files, const Tra
                                              ? PlanPlacement(tables, traffic, options)
                                              : PlanForLimits(tables, traffic, options, *flags.keep_versions,
                                                              flags.requests_per_s.value_or(0), limits));
-  return Proposal{.traffic = traffic, .plan = planned.plan, .tables = std::move(planned.tables)};
+  Proposal proposal{.traffic = traffic, .plan = planned.plan, .tables = planned.tables};
+  if (!flags.shards && options.lanes == 0) {
+    proposal.leaner = FindLeanerPlan(planned, traffic, options, *flags.keep_versions,
+                                     flags.requests_per_s.value_or(0), limits);
+  }
+  return proposal;
 }
 
 double Rounded(double value) { return std::round(value * 100) / 100; }
@@ -187,6 +193,11 @@ std::string DescribeSize(const Proposal& proposal, const PlanFlags& flags, Json&
                   " cores to have room when a replica dies.\n");
       if (flags.cores && *node_cores > *flags.cores) text += "That is more than the cores given.\n";
     }
+  }
+  if (const std::optional<Plan>& leaner = proposal.leaner) {
+    json.Set("leaner", Json::Object({{"shards", leaner->shards}, {"lanes", leaner->lanes}}));
+    text += Cat("With --lanes ", leaner->lanes, ", ", leaner->shards, " shards (", leaner->shards * kReplicas,
+                " nodes) are enough, but a request may make more calls.\n");
   }
   text += Cat("Run one node on each machine, with ",
               flags.cores ? Cat("threads = ", *flags.cores) : "a thread for each core",

@@ -1,4 +1,4 @@
-#include "shard/model_room.h"
+#include "protocol/model_room.h"
 
 #include <algorithm>
 
