@@ -82,6 +82,28 @@ std::string RoleKeys(const LocalCluster& cluster, const LocalProcess& process) {
   return text + options.shard_config;
 }
 
+// The value of a key that is a list of addresses, with its brackets. Empty if there is none.
+std::string_view FindList(std::string_view text, std::string_view key) {
+  std::string words;  // of this line, without blanks
+  std::optional<size_t> begin;
+  for (size_t at = 0; at < text.size(); ++at) {
+    const char letter = text[at];
+    if (letter == '#' || letter == '\n') {
+      at = std::min(text.find('\n', at), text.size());
+      words.clear();
+    } else if (letter == '"' || letter == '\'') {
+      at = std::min(text.find(letter, at + 1), text.size());
+    } else if (letter == '[' && words == Cat(key, '=')) {
+      begin = at;
+    } else if (letter == ']' && begin) {
+      return text.substr(*begin, at + 1 - *begin);
+    } else if (letter != ' ' && letter != '\t') {
+      words += letter;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string ClusterNameText(const LocalCluster& cluster) {
@@ -102,12 +124,11 @@ std::string ClientConfigText(const LocalCluster& cluster) {
 }
 
 std::string WithNewAddresses(std::string text, const std::string& generated) {
-  for (const std::string_view start : {"\nseeds = [", "\nrouters = ["}) {
-    const size_t old_at = text.find(start);
-    const size_t new_at = generated.find(start);
-    if (old_at == std::string::npos || new_at == std::string::npos) continue;
-    text.replace(old_at, text.find("]\n", old_at) - old_at, generated, new_at,
-                 generated.find("]\n", new_at) - new_at);
+  for (const std::string_view key : {"seeds", "routers"}) {
+    const std::string_view old_list = FindList(text, key);
+    const std::string_view new_list = FindList(generated, key);
+    if (!old_list.empty() && !new_list.empty())
+      text.replace(old_list.data() - text.data(), old_list.size(), new_list);
   }
   return text;
 }

@@ -116,10 +116,16 @@ Result<std::optional<Arguments>> StartWithoutPeers(const LocalCluster& cluster, 
   switch (ChooseEtcdStart(cluster, member)) {
     case EtcdStart::kResume:
       return std::optional(Arguments{});
-    case EtcdStart::kResumeAlone:
-      return std::optional(Arguments{"--force-new-cluster"});
     case EtcdStart::kRejoin:
       return std::optional<Arguments>();
+    case EtcdStart::kStartOver: {
+      // With --force-new-cluster, a killed member can keep keys that those who join it never get.
+      std::error_code error;
+      std::filesystem::remove_all(cluster.DataDir(member.name) / "member", error);
+      if (error)
+        return Error(Code::kIoError, "cannot erase the data of ", member.name, ": ", error.message());
+      [[fallthrough]];
+    }
     case EtcdStart::kFound:
       SHEAF_TRY(InviteAll(cluster));
       break;
@@ -149,7 +155,7 @@ EtcdStart ChooseEtcdStart(const std::vector<EtcdDisk>& disks, size_t member) {
     return std::ranges::count(disks, EtcdDisk::kHasData) == 0 ? EtcdStart::kFound : EtcdStart::kRejoin;
   }
   const bool alone = std::ranges::count(disks, EtcdDisk::kErased) == std::ssize(disks) - 1;
-  return alone ? EtcdStart::kResumeAlone : EtcdStart::kResume;
+  return alone ? EtcdStart::kStartOver : EtcdStart::kResume;
 }
 
 EtcdStart ChooseEtcdStart(const LocalCluster& cluster, const LocalProcess& member) {

@@ -1,21 +1,38 @@
-"""An etcd that is shared with others, and has authentication on."""
+"""An etcd that is shared with others and has authentication on, or has lost most of its members."""
 
+import functools
 import subprocess
 
 from tests.scenarios.support import Cluster, new_rows
 
 
-def test_controllers_need_no_rights_beyond_their_prefix(cluster: Cluster) -> None:
+def run_etcdctl(cluster: Cluster, command: str) -> subprocess.CompletedProcess[str]:
     certs = cluster.path / "certs" / "etcd"
     members = ",".join(f"https://{cluster.processes()[name]['address']}" for name in cluster.names("etcd"))
     files = f"--cacert={certs}/ca.pem", f"--cert={certs}/controller.pem", f"--key={certs}/controller.key"
+    options = f"--endpoints={members}", "--dial-timeout=60s", "--command-timeout=60s", *files
+    return subprocess.run(
+        ["etcdctl", *options, *command.split()], capture_output=True, text=True, check=False
+    )
 
-    def etcdctl(command: str) -> subprocess.CompletedProcess[str]:
-        options = f"--endpoints={members}", "--dial-timeout=60s", "--command-timeout=60s", *files
-        return subprocess.run(
-            ["etcdctl", *options, *command.split()], capture_output=True, text=True, check=False
-        )
 
+def test_the_last_etcd_member_with_data_starts_over_with_the_others(cluster: Cluster) -> None:
+    tables = {"t": new_rows(range(10))}
+    cluster.publish(tables)
+    assert run_etcdctl(cluster, "put /old value").returncode == 0
+    survivor, *others = cluster.names("etcd")
+    cluster.kill(survivor, *others)
+    for name in others:
+        cluster.wipe(name)
+    cluster.start(survivor, *others)
+    more = {"u": new_rows(range(10))}
+    cluster.assert_serves(cluster.publish(more), tables | more)
+    found = run_etcdctl(cluster, "get /old")
+    assert (found.returncode, found.stdout) == (0, "")
+
+
+def test_controllers_need_no_rights_beyond_their_prefix(cluster: Cluster) -> None:
+    etcdctl = functools.partial(run_etcdctl, cluster)
     cluster.kill(*cluster.names("controller"))
     for command in (
         "user add root --no-password",
