@@ -161,9 +161,11 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
 Status DurabilityWatch::CheckHope(const Term& term, const std::vector<Tally>& tallies,
                                   Duration& hopeless_for) {
   const uint32_t quorum = Quorum(term.catalog);
-  if (term.now() - started_ > kSealLimit && std::ranges::min_element(tallies, {}, &Tally::durable)->durable < quorum)
+  if (term.now() - started_ > kSealLimit &&
+      std::ranges::min_element(tallies, {}, &Tally::durable)->durable < quorum)
     return Error(Code::kDeadlineExceeded, "the nodes did not finish within an hour: ", detail_);
-  const auto stuck = std::ranges::find_if(tallies, [&](const Tally& tally) { return tally.possible < quorum; });
+  const auto stuck =
+      std::ranges::find_if(tallies, [&](const Tally& tally) { return tally.possible < quorum; });
   if (stuck == tallies.end()) {
     hopeless_since_.reset();
     const auto is_sure = [&](const Tally& tally) { return tally.under_way >= quorum; };
@@ -346,8 +348,7 @@ Status JudgeFailures(const Term& term, const std::vector<std::string>& holders, 
 
 bool AbortsDraft(const Term& term, uint32_t shard, const Status& error, bool is_disk_failure,
                  uint32_t& sick_replicas) {
-  if (!IsRefusal(error))
-    return error.code() == Code::kInvalidArgument || error.code() == Code::kTooLarge;
+  if (!IsRefusal(error)) return error.code() == Code::kInvalidArgument || error.code() == Code::kTooLarge;
   // A replica that is down would most likely lack the memory too, so it is not waited for.
   const auto is_down = [&](const std::string& name) { return !term.fleet.IsExpected(name); };
   const bool lacks_memory = error.code() == Code::kNoSpace && !is_disk_failure;

@@ -56,11 +56,11 @@ class DurabilityWatch {
 
   Time started_;
   Time checked_at_;
-  std::optional<Time> quorum_at_;            // when every shard first had two copies
-  std::optional<Time> hopeless_since_;       // for the time that is not yet in the draft's record
+  std::optional<Time> quorum_at_;                       // when every shard first had two copies
+  std::optional<Time> hopeless_since_;                  // for the time that is not yet in the draft's record
   std::map<uint32_t, std::set<std::string>> unlisted_;  // the stand-ins that failed, by shard
   std::map<uint32_t, uint32_t> stalls_;                 // how many of those stalled
-  std::map<uint32_t, Time> sought_in_vain_;  // when no node was found to stand in, by shard
+  std::map<uint32_t, Time> sought_in_vain_;             // when no node was found to stand in, by shard
   std::string detail_;
 };
 

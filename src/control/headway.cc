@@ -13,10 +13,13 @@ constexpr Duration kRetryAfter = 1min;
 
 }  // namespace
 
-bool IsRefusal(const Status& error) { return error.code() == Code::kIoError || error.code() == Code::kNoSpace; }
+bool IsRefusal(const Status& error) {
+  return error.code() == Code::kIoError || error.code() == Code::kNoSpace;
+}
 
 void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
-  const Duration elapsed = std::min(fleet.now() - std::exchange(reviewed_at_, fleet.now()), kLongestReviewGap);
+  const Duration elapsed =
+      std::min(fleet.now() - std::exchange(reviewed_at_, fleet.now()), kLongestReviewGap);
   std::map<NodeAndShard, Repair> repairs;
   std::set<std::tuple<std::string_view, uint32_t, std::string_view>> counted;  // A node counts by model.
   const auto add = [&](const VersionRecord& version) {

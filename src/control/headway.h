@@ -37,7 +37,9 @@ class Headway {
 
   // A node had no room to park the shard.
   void NoteRefusal(const std::string& name, uint32_t shard) { refusals_[{name, shard}] = reviewed_at_; }
-  bool RefusedLately(const std::string& name, uint32_t shard) const { return refusals_.contains({name, shard}); }
+  bool RefusedLately(const std::string& name, uint32_t shard) const {
+    return refusals_.contains({name, shard});
+  }
 
  private:
   using NodeAndShard = std::pair<std::string, uint32_t>;

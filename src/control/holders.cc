@@ -29,7 +29,9 @@ bool HasOrIsGetting(const Term& term, const std::string& name, const VersionReco
                                              term.headway.StalledFor(name, shard) <= kLongestStall);
 }
 
-std::vector<std::pair<const VersionRecord*, uint32_t>> OwedToSuccessor(const Term& term, const Catalog& catalog, const std::string& name) {
+std::vector<std::pair<const VersionRecord*, uint32_t>> OwedToSuccessor(const Term& term,
+                                                                       const Catalog& catalog,
+                                                                       const std::string& name) {
   const auto handover = term.handovers.find(name);
   if (handover == term.handovers.end()) return {};
   const std::optional<Seat>& left = handover->second;
@@ -37,8 +39,10 @@ std::vector<std::pair<const VersionRecord*, uint32_t>> OwedToSuccessor(const Ter
   for (const auto& [replica, seat] : SeatsByNode(catalog)) {
     if (left && seat != left) continue;
     for (const VersionRecord& version : catalog.versions) {
-      if (seat.shard < version.holders.size() && !term.fleet.Holds(replica, version.manifest.identity, seat.shard) &&
-          CountHeld(term, version, seat.shard) > 0 && (left || HasOrIsGetting(term, replica, version, seat.shard))) {
+      if (seat.shard < version.holders.size() &&
+          !term.fleet.Holds(replica, version.manifest.identity, seat.shard) &&
+          CountHeld(term, version, seat.shard) > 0 &&
+          (left || HasOrIsGetting(term, replica, version, seat.shard))) {
         owed.emplace_back(&version, seat.shard);
       }
     }

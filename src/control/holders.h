@@ -16,9 +16,11 @@ bool LastHeld(const Term& term, const std::string& name, const VersionRecord& ve
 // Whether a holder has the copy, or else is expected and has neither refused it nor stalled.
 bool HasOrIsGetting(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard);
 
-// The copies that a draining node's successor has yet to fetch. The node itself may hold none of them, if it is
-// dead or had no room. If its seat is unknown, any replica that is being repaired may be the successor.
-std::vector<std::pair<const VersionRecord*, uint32_t>> OwedToSuccessor(const Term& term, const Catalog& catalog, const std::string& name);
+// The copies that a draining node's successor has yet to fetch. The node itself may hold none of them, if it
+// is dead or had no room. If its seat is unknown, any replica that is being repaired may be the successor.
+std::vector<std::pair<const VersionRecord*, uint32_t>> OwedToSuccessor(const Term& term,
+                                                                       const Catalog& catalog,
+                                                                       const std::string& name);
 
 // For a publisher, in words. Empty if every shard of the version has all its copies.
 std::string DescribeMissingCopies(const Term& term, uint64_t number);

@@ -30,8 +30,8 @@ size_t CountZones(const Catalog& catalog, const std::vector<std::string>& names)
   return zones.size();
 }
 
-// Hosts are dealt like seats, but a node plays once for each share that it has room for. Nothing if some shard
-// finds too few, or would depend on one zone though its replicas do not.
+// Hosts are dealt like seats, but a node plays once for each share that it has room for. Nothing if some
+// shard finds too few, or would depend on one zone though its replicas do not.
 std::optional<Holders> DealHosts(const Catalog& catalog, const std::map<std::string, Candidate>& candidates,
                                  const BytesByShard& homeless) {
   struct Place {
@@ -59,7 +59,8 @@ std::optional<Holders> DealHosts(const Catalog& catalog, const std::map<std::str
     }
     if (std::exchange(last_places, places.size()) == places.size()) return std::nullopt;
     const auto merit_of = [&](size_t place, uint32_t shard) -> std::optional<Merit> {
-      if (places[place].free_bytes < homeless.at(shard) || Lists(catalog.replicas[shard], nodes[place]->info.name))
+      if (places[place].free_bytes < homeless.at(shard) ||
+          Lists(catalog.replicas[shard], nodes[place]->info.name))
         return std::nullopt;
       return Merit{.preference = places[place].preference};
     };
@@ -112,7 +113,8 @@ void AddHosts(const Term& term, Catalog& catalog, DraftRecord& draft) {
     if (full > 0 && roomy < Quorum(catalog)) homeless[shard] = bytes + bytes / kSpareParts;
   }
 
-  const std::optional<Holders> hosts = homeless.empty() ? std::nullopt : DealHosts(catalog, candidates, homeless);
+  const std::optional<Holders> hosts =
+      homeless.empty() ? std::nullopt : DealHosts(catalog, candidates, homeless);
   for (uint32_t shard = 0; hosts && shard < hosts->size(); ++shard) {
     for (const std::string& name : (*hosts)[shard]) {
       catalog.members.at(name).hosted.insert(shard);

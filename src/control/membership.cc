@@ -39,9 +39,10 @@ void RegisterStrayCopies(const Term& term, Catalog& catalog) {
           return term.fleet.Holds(replica, copy.identity, copy.shard);
         };
         std::vector<std::string>& released = version.released[copy.shard];
-        const bool is_wanted = Lists(released, name)
-                                   ? term.fleet.IsUp(name) && !std::ranges::all_of(catalog.replicas[copy.shard], holds_it)
-                                   : copy.state == CopyState::kHeld;
+        const bool is_wanted =
+            Lists(released, name)
+                ? term.fleet.IsUp(name) && !std::ranges::all_of(catalog.replicas[copy.shard], holds_it)
+                : copy.state == CopyState::kHeld;
         if (!is_wanted) continue;
         std::erase(released, name);
         version.holders[copy.shard].push_back(name);

@@ -300,7 +300,8 @@ Status Publication::CheckReservations(const DraftRecord& draft) {
         failures.push_back({name, report->error, report->is_disk_failure});
       }
     }
-    SHEAF_TRY(AdviseOnRoom(term_.catalog, draft, JudgeFailures(term_, draft.holders[shard], shard, failures)));
+    SHEAF_TRY(
+        AdviseOnRoom(term_.catalog, draft, JudgeFailures(term_, draft.holders[shard], shard, failures)));
   }
   Progress& progress = ProgressOf(draft);
   if (all_answered || term_.now() - progress.began > kReservationGrace) progress.reserving = false;

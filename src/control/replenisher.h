@@ -13,8 +13,8 @@ struct Term;
 
 class Replenisher {
  public:
-  // Adds a holder wherever too few have the copy or are getting it. A silent holder counts until it could lose
-  // its seat, unless it never had the copy.
+  // Adds a holder wherever too few have the copy or are getting it. A silent holder counts until it could
+  // lose its seat, unless it never had the copy.
   void Step(Term& term);
 
  private:

@@ -66,7 +66,8 @@ bool LastDraftLackedRoom(const Catalog& catalog, const std::string& model) {
 }
 
 // The unkept versions that may have the last whole set of their model's rows.
-std::set<uint64_t> FindUnreplaced(const Term& term, const std::function<bool(const VersionRecord&)>& is_unkept) {
+std::set<uint64_t> FindUnreplaced(const Term& term,
+                                  const std::function<bool(const VersionRecord&)>& is_unkept) {
   const Catalog& catalog = term.catalog;
   std::set<uint64_t> unreplaced;
   for (const VersionRecord& version : catalog.versions | std::views::filter(is_unkept)) {
@@ -137,7 +138,8 @@ void Retention::Tick(Term& term) {
     size_t& unkept = unkept_by_model[version.manifest.model];
     const Time since = unkept_since_.try_emplace(number, term.now()).first->second;
     const Duration grace = term.options.retire_after;
-    if (unreplaced.contains(number) || term.now() - since < (unkept > kMostInGrace ? std::min(grace, kShortestGrace) : grace)) {
+    if (unreplaced.contains(number) ||
+        term.now() - since < (unkept > kMostInGrace ? std::min(grace, kShortestGrace) : grace)) {
       still_waiting.emplace(number, since);
       return false;
     }

@@ -122,7 +122,8 @@ std::vector<NodeFilter> TiersByMemory(const Term& term, const MemorySteps& steps
   const auto parked = std::make_shared<const ParkedShards>(term.catalog);
   for (const uint64_t bytes : steps) {
     tiers.emplace_back([&term, parked, bytes](const std::string& name) {
-      return MayTakeDuty(term, name) && !term.headway.HadSetback(name) && parked->MemoryBeside(term, name) >= bytes;
+      return MayTakeDuty(term, name) && !term.headway.HadSetback(name) &&
+             parked->MemoryBeside(term, name) >= bytes;
     });
   }
   tiers.emplace_back([&term](const std::string& name) {
@@ -149,8 +150,8 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
   std::map<uint32_t, Needs> needs;
   const uint64_t even_share = EvenShare(catalog);
   for (const auto [shard, replica] : seats) {
-    needs[shard] = {NeededMemory(term, catalog, shard),
-                    StepsFor(term, {ShareOf(catalog, shard), even_share}), LeastLimitOfReplicas(term, shard)};
+    needs[shard] = {NeededMemory(term, catalog, shard), StepsFor(term, {ShareOf(catalog, shard), even_share}),
+                    LeastLimitOfReplicas(term, shard)};
   }
   std::vector<Means> means;
   for (const NodeDescription* spare : spares) {
@@ -167,7 +168,8 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
     const bool has_copy = means[node].held_shards.contains(shard);
     const bool has_all = has_copy && HoldsAll(term, catalog, name, shard);
     if (!has_all && parked.MemoryBeside(term, name, shard) < least_bytes) return std::nullopt;
-    const auto step = !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].bytes);
+    const auto step =
+        !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].bytes);
     const uint32_t claim = has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U;
     const bool is_smaller = means[node].bytes < replicas_bytes - (replicas_bytes / kEqualLimitParts);
     return Merit{static_cast<uint32_t>(std::distance(steps.begin(), step)), claim + (is_smaller ? 4 : 0)};
@@ -198,7 +200,8 @@ uint64_t MemoryOf(const Term& term, const std::string& name) {
 
 uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard) {
   const MemorySteps steps = StepsFor(term, {ShareOf(term.catalog, shard)});
-  return std::max(*steps.lower_bound(LeastLimitOfReplicas(term, shard)), NeededMemory(term, term.catalog, shard));
+  return std::max(*steps.lower_bound(LeastLimitOfReplicas(term, shard)),
+                  NeededMemory(term, term.catalog, shard));
 }
 
 uint64_t MemoryToRebuild(const Term& term, uint32_t shard) {
@@ -248,7 +251,9 @@ void Reseat(Term& term, Seat seat, const std::string& spare, std::string_view wh
 bool HasJustMoved(const Term& term, uint32_t shard) {
   return std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
     const auto moved = term.takeovers.find(name);
-    return moved != term.takeovers.end() && term.now() - moved->second < kMoveReachesReaders;
+    // The last leader may have moved it.
+    return (moved != term.takeovers.end() ? term.now() - moved->second : term.fleet.Age()) <
+           kMoveReachesReaders;
   });
 }
 

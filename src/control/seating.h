@@ -11,8 +11,9 @@
 
 namespace sheaf {
 
-// The one test for any new duty: a seat, a parked or hosted copy, or a vote. The node is up, has a sound disk, answers at its address, is neither
-// draining nor reserved, and has not just failed at another. Whether it has the room depends on the duty.
+// The one test for any new duty: a seat, a parked or hosted copy, or a vote. The node is up, has a sound
+// disk, answers at its address, is neither draining nor reserved, and has not just failed at another. Whether
+// it has the room depends on the duty.
 bool MayTakeDuty(const Term& term, const std::string& name);
 
 // The limit of a live node.

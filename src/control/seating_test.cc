@@ -294,8 +294,7 @@ TEST(WholeShard, KeepsItsOldHoldersUntilReadersHavePolledForTheNew) {
   EXPECT_FALSE(cluster.Holds("s0r2", 1, 0));
 }
 
-// It fails once the bug is fixed.
-TEST(WholeShard, KnownGapANewLeaderReleasesItsOldHoldersBeforeReadersHavePolled) {
+TEST(WholeShard, ANewLeaderKeepsThemToo) {
   TestCluster cluster(1);
   for (const char* name : {"a", "b", "c"}) cluster.AddNode(name);
   cluster.Run(2s);
@@ -304,7 +303,9 @@ TEST(WholeShard, KnownGapANewLeaderReleasesItsOldHoldersBeforeReadersHavePolled)
     ASSERT_TRUE(
         cluster.Call<Empty>(kChangeNode, ChangeNode{.node = name, .action = NodeAction::kDrain}).ok());
   cluster.Elect();
-  cluster.Run(kCallerWindow - 100ms);
+  cluster.Run(kCallerWindow + 1s);
+  EXPECT_TRUE(cluster.Holds("s0r2", 1, 0));
+  cluster.Run(5s);
   EXPECT_FALSE(cluster.Holds("s0r2", 1, 0));
 }
 

@@ -31,7 +31,8 @@ void ExportTables(const ClusterStatus& status) {
   ReplaceGauges("sheaf_controller_model_version", "A model's current version.", versions);
   ReplaceGauges("sheaf_controller_model_published_timestamp_seconds", "When that version was published.",
                 published);
-  ReplaceGauges("sheaf_controller_model_missing_copies", "How many live copies its worst shard lacks.", missing);
+  ReplaceGauges("sheaf_controller_model_missing_copies", "How many live copies its worst shard lacks.",
+                missing);
   ReplaceGauges("sheaf_table_rows", "Rows in the current version.", rows);
   ReplaceGauges("sheaf_table_bytes", "The size of those rows, counted once.", bytes);
   ReplaceGauges("sheaf_table_version", "The last version that changed the table.", changed_in);

@@ -40,7 +40,8 @@ struct Term {
   Ballot ballot;
   uint64_t tickets = 0;                   // how many it has given
   std::map<std::string, Time> takeovers;  // when each node took over another's seat
-  // The draining nodes whose successors may lack copies, with the seat that each left, if this leader knows it.
+  // The draining nodes whose successors may lack copies, with the seat that each left, if this leader knows
+  // it.
   std::map<std::string, std::optional<Seat>> handovers;
 
   int64_t unix_s = 0;

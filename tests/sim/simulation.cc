@@ -7,6 +7,7 @@
 #include "shard/duty.h"
 #include "sim/administrator.h"
 #include "sim/curator.h"
+#include "sim/handover_run.h"
 #include "sim/nemesis.h"
 #include "sim/publisher.h"
 #include "sim/reader.h"
@@ -377,6 +378,7 @@ class Run {
 }  // namespace
 
 RunResult Simulate(uint64_t seed, bool print) {
+  if (seed >= kFirstHandoverSeed) return SimulateHandovers(seed, print);
   return seed >= kFirstRestoreSeed ? SimulateRestores(seed, print) : Run(seed, print).Play();
 }
 
