@@ -85,7 +85,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [kubernetes](kubernetes.md) | 2027-01-09 | Jobs of plain commands found a cluster once, and roll it a reserved zone at a time. | `deploy/helm/sheaf`, `src/control/reservations.h` | Stands |
 | [coming-back-fast](coming-back-fast.md) | 2027-01-09 | A restart loads in parallel, current versions first, and a repair asks all peers at once. | `src/store/loader.h`, `src/shard/fetch_schedule.h` | Stands |
 | [a-deltas-writes](a-deltas-writes.md) | 2027-01-09 | The list of copies and the witness record are still written whole. | `src/store/copy_list.h` | Open |
-| [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/shard/model_room.h` | Stands |
+| [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/protocol/model_room.h` | Stands |
 | [ready-for-the-next](ready-for-the-next.md) | 2027-01-08 | A process is ready once its peers reach it, and it has all that they can give it. | `src/shard/catch_up.h`, `src/protocol/reachability.h` | Stands |
 | [one-name-many-servers](one-name-many-servers.md) | 2027-01-09 | A configured name with several addresses is several servers. | `src/net/resolver.h` | Stands |
 | [full-sized-checks](full-sized-checks.md) | 2027-01-09 | The calls that check an address fill a packet, each way. | `src/control/reach.h` | Stands |
@@ -113,6 +113,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
+| [whole-copies](whole-copies.md) | 2027-01-09 | A publish waits for a third copy while that advances. | `src/control/durability.h` | Stands |
+| [inherited-holders](inherited-holders.md) | 2027-01-09 | Holders pass from version to version, and a lost one is replaced. | `src/control/holders.h` | Stands |
+| [one-test-of-fitness](one-test-of-fitness.md) | 2027-01-09 | One function says which nodes may take a duty. | `src/control/seating.h` | Stands |
 | [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |
 | [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
 | [one-rule-for-leases](one-rule-for-leases.md) | 2027-01-09 | A lease lasts 3 s from when most witnesses' own disks had stored nothing newer. | `src/shard/gossip.h`, `src/base/lease_clock.h` | Stands |

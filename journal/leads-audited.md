@@ -13,7 +13,7 @@ It matched most to an entry or to a test by name, without rerunning the case, an
 | Two slashes in an S3 path | The real command | **Wrong rows.** [Fixed](bugs/s3-two-slashes.md). |
 | `OnRefusal` reads freed memory | AddressSanitizer | Real, and [already fixed](bugs/parked-lookups-abort.md). It now has a test. |
 | A full disk deletes before its catalog is stored | Simulation | An outage. [Open](bugs/full-disk-survivor-names-deleted-version.md). |
-| A spare reaches no peer | Real nodes | Two copies. [Open](bugs/cut-off-spare-keeps-its-seat.md). |
+| A spare reaches no peer | Real nodes | Two copies. [Open](bugs/cut-off-spare-keeps-seat.md). |
 | A record is missing from etcd | Real controllers | No publishing. [Open](bugs/missing-record-stops-elections.md). |
 | A declared count of 0 | A real draft | It means unknown, which the manual now says. The rows were right. |
 | Rows without IDs after an export's restore | The real command | Refused, with the flag that lifts it. |

@@ -1,6 +1,6 @@
 # Room for other models' deltas
 
-Code: `src/shard/model_room.cc`. Memory was first come, first served, so a growing model stopped the others' deltas.
+Code: `src/protocol/model_room.cc`. Memory was first come, first served, so a growing model stopped the others' deltas.
 
 Each served model now has room on a node for deltas of 5% of its rows, and a draft must leave the others' rooms free. A second held version must also leave room for the largest rebuild.
 

@@ -8,6 +8,6 @@
 
 **Cost.** A node that refused stays among the version's holders, so a shard can list 16 stand-ins.
 
-**Left.** That bound keeps the catalog small. A publish still settles for two copies if 16 nodes refuse, though they reported room. `ParkingKnownGap` pins that.
+**Later.** A publish still settled after 16 refusals, until [those that refuse were unlisted](slow-parking-settles-for-two.md).
 
 **Tests.** `Parking.SparesThatRefuseDoNotUseUpTheTries` and `ANodeWithRoomIsFoundBehindManyFullSpares`.

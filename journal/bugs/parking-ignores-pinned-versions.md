@@ -9,6 +9,7 @@ pinned deltas share their rows, so nodes with ample room would have refused the 
 
 **Cost.** Such a publish has two copies of the shard, unless there is a spare.
 
-**Left.** A pinned version that is still among the newest, or shares their rows, takes no more room yet. A copy that is parked then can be in the way of a later rebuild in the same outage. `ParkingKnownGap` pins that.
+**Later.** A pinned version that was still among the newest took no more room yet, so a copy that was parked then blocked the second rebuild after it. Now a draft that replaces tables
+counts the pinned and held versions' tables, each once until it was replaced. `Parking.LeavesRoomForAPinnedVersionThatIsStillAmongTheNewest` shows it.
 
 **Tests.** `Parking.LeavesASeatedNodeTheRoomOfAPinnedVersion`, and `APinThatTakesNoMemoryCostsNoCopy` for the rejected fix.

@@ -13,5 +13,4 @@ Awaiting a replica that is fetching the base was tried and undone: [it blocked r
 
 **Tests.** `Durability.*` in `src/control/durability_test.cc`.
 
-**Open.** A new leader knows only of the replicas that are draining, so without them deltas and rollbacks fail until a successor has its copy:
-`KnownGap.ANewLeaderCountsOutgoingReplicasThatAreNotDraining`.
+**Later.** A new leader did not know whom the last had unseated, so [that memory was replaced](new-leader-fails-rollback-in-handover.md).

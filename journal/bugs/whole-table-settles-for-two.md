@@ -9,7 +9,7 @@ publish was confirmed at once, and the loss of two disks then lost it.
 
 **Left.** With nowhere to park, a publish still settles for two copies. That is what promise 3 asks, and waiting for a third would let one
 dead replica stop all publishing. So do a delta, a drop and a rollback while the stand-in is still fetching their base: waiting would hold each of them, an urgent rollback too, for the whole limit, and a repair that
-is longer would end in two copies anyway. `test_a_version_outlasts_two_disks_although_the_third_replica_was_away` and `Publication.ADeltaDuringALongRepairHasThreeCopies` are expected to fail.
+is longer would end in two copies anyway. `test_a_version_outlasts_two_disks_although_the_third_replica_was_away` is expected to fail. Deltas and drops [have since come to wait](../whole-copies.md).
 
 **Test.** `Publication.APublishOfAWholeTableWaitsForAStandInThatIsFetchingTheOthers`.
 

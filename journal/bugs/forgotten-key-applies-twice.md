@@ -1,0 +1,19 @@
+# A key applied twice after 2,000 versions
+
+**Found by** a model tester. An old delta's rerun replaced a newer row. At one delta a minute that takes 33 hours.
+
+**Cause.** The catalog forgot a model's older keys, and took a forgotten key for a new one.
+
+**Fix.** A key that leaves the list is kept as six bytes of its hash, 50,000 for the cluster, and its rerun gets `conflict`.
+
+| Option | Verdict |
+|---|---|
+| Keep every key | Every node stores the catalog, which would grow for ever. |
+| Refuse unknown keys once any is forgotten | Every steady trainer would stop. |
+| A Bloom filter, or four bytes | One new key in 86,000 or more would be refused. With six it is one in five billion. |
+
+**Test.** `SpentKeys.*`.
+
+**Cost.** Up to 300 KB of catalog, and nothing before a model's 2,001st version. The field is appended within level 4, so a leader of the previous release drops it, and keys that it forgot stay forgotten.
+
+**Left.** A rerun still applies twice after 52,000 versions: six years of hourly publishes, or 36 days at one a minute. All models share the 50,000.

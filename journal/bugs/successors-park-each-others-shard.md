@@ -1,0 +1,9 @@
+# Two successors parked each other's shard for ever
+
+**Found by** a model tester. Neither had room to fetch its own.
+
+**Cause.** A spare's limit was compared with the shard, whatever it parked.
+
+**Fix.** Its other parked shards are taken off first, for successors and for new seats.
+
+**Test.** `Seating.ASpareGetsNoSeatThatDoesNotFitBesideWhatItParks`.
