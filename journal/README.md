@@ -27,6 +27,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [one-seam](one-seam.md) | 2027-01-08 | A healthy lookup is a short path, and all else is a `Recovery`. | `src/engine/recovery.h` | Stands |
 | [simpler-read-rules](simpler-read-rules.md) | 2027-01-08 | Batches share second opinions. The other rules stay. | `src/engine/second_opinions.h` | Stands |
 | [judging-open-calls](judging-open-calls.md) | 2027-01-09 | A gRPC call is judged before it has any effect, and again while it holds anything. | `src/grpc/connection.h` | Stands |
+| [guarding-the-chart](guarding-the-chart.md) | 2027-01-09 | No Helm command or eviction changes a pod but through a guard that reads the live cluster. | `deploy/helm/sheaf` | Stands |
 | [saying-why](saying-why.md) | 2027-01-07 | A failure's cause is kept with the peer. | `src/calls/delay_text.h` | Stands |
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [quantised-rows](quantised-rows.md) | 2027-01-08 | PyTorch's packed rows are element types, round as they do there, and are never guessed. | `src/batch/lanes.h`, `src/input/quantised.h` | Stands |

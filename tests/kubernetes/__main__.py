@@ -21,8 +21,10 @@ from tests.kubernetes.release import (
     TIMEOUT,
     ZONES,
     Release,
+    apply,
     attempt,
     evict,
+    get,
     is_ready,
     pods,
     run,
@@ -42,6 +44,10 @@ def identities(*roles: str) -> set[str]:
 
 def await_job(name: str, outcome: str = "Complete") -> None:
     run("kubectl", "wait", f"job/{name}", f"--for=condition={outcome}", TIMEOUT)
+
+
+def uninstall() -> None:
+    run("helm", "uninstall", "sheaf", "--cascade=foreground", "--wait", TIMEOUT)
 
 
 @contextlib.contextmanager
@@ -87,7 +93,11 @@ class Life:
         self.release.add_volumes()
         self.release.make_authorities()
         self.release.issue_certificates()
-        run(*self.release.helm("install", "--wait", "--wait-for-jobs"))
+        run(*self.release.helm("install", "--set-string=shard.resources.requests.cpu=1000"))  # a slip
+        until(lambda: len(pods("shard")) == 3 * self.values["shards"], "the pending pods")
+        run(*self.release.helm("upgrade"))
+        await_job("sheaf-init-2")
+        self.release.await_pods()
         self.release.configure_client()
         self.check_seats()
 
@@ -102,6 +112,9 @@ class Life:
         self.release.ask("pin", "--version", answer["version"]).json()
 
     def upgrade_every_role(self) -> None:
+        run("kubectl", "rollout", "restart", "statefulset/sheaf-shard-a")
+        until(lambda: not get("statefulset/sheaf-shard-a")["status"].get("updatedReplicas"), "the edit")
+        assert "outside Helm" in attempt(*self.release.helm("upgrade")).stderr
         before = identities()
         self.values["images"]["sheaf"] = "localhost/sheaf:next"
         self.values["etcd"]["podAnnotations"] = {"restart": "1"}
@@ -128,6 +141,14 @@ class Life:
             assert not evict(machines["machine-1"])
         self.publish()
         run("kubectl", "uncordon", "machine-0")
+        self.release.await_pods()
+
+        machine = pods()["sheaf-etcd-0"]["spec"]["nodeName"]
+        run("kubectl", "drain", machine, f"--pod-selector={ROLE}=etcd", TIMEOUT)
+        until(lambda: get("statefulset/sheaf-etcd")["status"]["readyReplicas"] == 2, "the member's end")
+        restart = self.release.helm("upgrade", "--set-string=etcd.podAnnotations.restart=2")
+        assert "members is away" in attempt(*restart).stderr
+        run("kubectl", "uncordon", machine)
         self.release.await_pods()
 
     def drain_a_zone(self) -> None:
@@ -159,10 +180,26 @@ class Life:
         assert "allowShrink" in attempt(*self.release.helm("upgrade", "--set=shards=1")).stderr
         assert "zones cannot change" in attempt(*self.release.helm("upgrade", "--set=zones={p,q,r}")).stderr
 
+    def be_refused_a_rollback_that_removes_nodes(self) -> None:
+        before = identities()
+        current = json.loads(run("helm", "status", "sheaf", "--output=json"))["version"]
+        assert "rollback-guard" in attempt("helm", "rollback", "sheaf", 2, TIMEOUT).stderr
+        run("helm", "rollback", "sheaf", current, TIMEOUT)
+        assert identities() == before
+
     def renew_certificates(self) -> None:
         self.release.issue_certificates()
         servers = pods().values()
         until(lambda: all(map(self.release.shows_latest_certificate, servers)), "the new certificates")
+
+    def trust_a_second_authority_in_etcd(self) -> None:
+        before = identities("etcd")
+        secret = self.release.secret("etcd/member")
+        secret["ca.crt"] += (self.release.certs / "root.pem").read_text()
+        apply([{"kind": "Secret", "metadata": {"name": "sheaf-etcd-member"}, "stringData": secret}])
+        run(*self.release.helm("upgrade"))
+        run("kubectl", "rollout", "status", "statefulset/sheaf-etcd", TIMEOUT)
+        assert not before & identities("etcd")
 
     def delete_every_pod(self) -> None:
         restarts = {
@@ -180,10 +217,41 @@ class Life:
                 assert np.array_equal(rows, rows_of(self.contents[version], ALL_IDS)), version
         self.publish()
 
+    def restore_snapshots(self) -> None:
+        """One node has none. A version that came after them is lost."""
+        volumes = {
+            each["spec"]["claimRef"]["name"]: Path(each["spec"]["local"]["path"])
+            for each in get("pv")["items"]
+            if "claimRef" in each["spec"]
+        }
+        copied = [claim for claim in volumes if "shard" in claim][1:]
+        kept = max(self.contents)
+        uninstall()
+        for claim in copied:
+            run("cp", "-a", volumes[claim], self.release.folder / claim)
+        run(*self.release.helm("install", "--wait"))
+        self.publish()
+
+        uninstall()
+        run("find", *volumes.values(), "-mindepth", 1, "-delete")
+        for claim in copied:
+            run("cp", "-aT", self.release.folder / claim, volumes[claim])
+        run(*self.release.helm("install", "--set=init=false"))
+        founding = self.release.ask("init", "--restore", "--wait=100").json()["id"]
+        assert {pod["status"]["phase"] for pod in pods("shard").values()} == {"Pending"}
+        run(*self.release.helm("upgrade", "--set=init=false", f"--set-string=restore={founding}"))
+        self.release.ask("rollback", "--to", kept).json()
+
+        run("kubectl", "delete", "pod", "sheaf-shard-b-0", "--wait=false")  # It is not stamped again.
+        self.release.await_pods()
+        with sheaf.Client(self.release.path, connect_timeout_ms=PATIENCE_S * 1000) as client:
+            rows = client.lookup({"user": ALL_IDS}, deadline_ms=10_000)["user"]
+        assert np.array_equal(rows, rows_of(self.contents[kept], ALL_IDS))
+
     def lose_every_volume_and_install_again(self) -> None:
         """From rendered files, as tools do that cannot look at the cluster. The etcd is an existing one."""
         founded = self.release.ask("init", "--if-new").json()["id"]
-        run("helm", "uninstall", "sheaf", "--cascade=foreground", "--wait", TIMEOUT)
+        uninstall()
         run("kubectl", "delete", "pvc", "--all", TIMEOUT)
         self.values |= {"shards": 1, "zones": [], "oneMachine": True}
         self.values["shard"]["shareMachines"] = False
@@ -220,7 +288,9 @@ def live(life: Life) -> None:
         life.evict_pods,
         life.drain_a_zone,
         life.add_routers_and_a_shard,
+        life.be_refused_a_rollback_that_removes_nodes,
         life.renew_certificates,
+        life.trust_a_second_authority_in_etcd,
     ):
         do(step)
         life.publish()
@@ -228,6 +298,7 @@ def live(life: Life) -> None:
     load.end()
     print(f"No lookup failed, and these were right: {dict(load.answers)}")
     do(life.delete_every_pod)
+    do(life.restore_snapshots)
     do(life.lose_every_volume_and_install_again)
 
 

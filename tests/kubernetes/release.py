@@ -1,9 +1,11 @@
 """The chart's release in the sandbox, and what an operator provides for it: volumes and certificates."""
 
 import json
+import re
 import socket
 import ssl
 import subprocess
+import tarfile
 import uuid
 from collections.abc import Callable
 from pathlib import Path
@@ -61,6 +63,16 @@ def evict(pod: str) -> bool:
     return done.returncode == 0
 
 
+def imported_image(archives: Path) -> str:
+    """The name of Sheaf's numbered image among those that the sandbox has imported."""
+    names = []
+    for file in archives.glob("*.tar"):
+        with tarfile.open(file) as archive:
+            index = archive.extractfile("index.json")
+            names += re.findall(r"localhost/sheaf:[\d.]+", index.read().decode() if index else "")
+    return str(max(names))
+
+
 class Release(Service):
     def __init__(self, folder: Path, shards: int, dns_cache_s: int) -> None:
         super().__init__(folder / "client.toml")
@@ -74,7 +86,7 @@ class Release(Service):
             "dnsCacheSeconds": dns_cache_s,
             **{role: {"resources": small} for role in ("etcd", "controller", "shard", "router")},
         }
-        self.values["images"]["pullPolicy"] = "Never"
+        self.values["images"] |= {"sheaf": imported_image(folder.parent / "images"), "pullPolicy": "Never"}
         self.values["shard"]["shareMachines"] = True
 
     def helm(self, verb: str, *flags: str) -> list[str]:

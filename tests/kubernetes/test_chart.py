@@ -1,5 +1,6 @@
 """What the chart renders. This needs no Kubernetes."""
 
+import re
 import subprocess
 
 import pytest
@@ -17,6 +18,11 @@ def render(*settings: str) -> str:
     done = helm("template", *settings)
     assert done.returncode == 0, done.stderr
     return done.stdout
+
+
+def one_object(rendered: str, text: str) -> str:
+    (found,) = (each for each in rendered.split("\n---\n") if text in each)
+    return found
 
 
 def revisions(*settings: str) -> set[str]:
@@ -37,7 +43,44 @@ def test_its_image_is_the_one_that_is_built() -> None:
 
 def test_540_nodes_roll_in_three_steps() -> None:
     rendered = render("shards=180")
-    assert rendered.count("replicas: 180") == rendered.count('"safe-to-stop"') == 3
+    assert rendered.count("replicas: 180") == 3
+    for event in ("post-upgrade", "post-rollback"):
+        assert one_object(rendered, f"helm.sh/hook: {event}").count('"safe-to-stop"') == 3
+
+
+def test_budgets_name_how_many_pods_must_stay() -> None:
+    def minimums(*settings: str) -> list[int]:
+        rendered = render("shards=4", "router.perZone=2", *settings)
+        start = "kind: PodDisruptionBudget\nmetadata:\n  name: release-name-"
+        budgets = [one_object(rendered, start + role) for role in ("shard", "router", "controller", "etcd")]
+        return [int(number) for budget in budgets for number in re.findall(r"minAvailable: (\d+)", budget)]
+
+    assert minimums() == [11, 5, 2, 2]
+    assert minimums("shard.drainZone=b") == [8, 4, 2, 2]
+
+
+def test_without_init_no_node_starts_until_it_is_known_whether_to_stamp_its_volume() -> None:
+    def gates_and_stamps(*settings: str) -> tuple[int, int]:
+        return render(*settings).count("schedulingGates"), render(*settings).count("--if-needed")
+
+    assert gates_and_stamps() == gates_and_stamps("init=false", "restore=none") == (0, 0)
+    assert gates_and_stamps("init=false") == (3, 0)
+    assert gates_and_stamps("init=false", f"restore={'a' * 32}") == (0, 3)
+
+
+def test_a_servers_pod_carries_its_own_configuration() -> None:
+    nodes = one_object(render("shard.config.threads=7"), "\n  name: release-name-shard-a\n")
+    assert "threads = 7" in nodes
+    assert "--config=/etc/sheaf-server/server.toml" in nodes
+
+
+def test_the_rollout_begins_by_forbidding_evictions() -> None:
+    job = one_object(render(), "helm.sh/hook: post-upgrade")
+    assert re.findall(r"- name: (.*)", job)[0] == "no-evictions"
+
+
+def test_every_later_helm_command_ends_an_unfinished_rollout() -> None:
+    assert "name: release-name-roll\n" in one_object(render(), "pre-upgrade,pre-rollback,pre-delete")
 
 
 def test_shard_nodes_restart_for_their_own_settings_only() -> None:
@@ -52,6 +95,7 @@ def test_shard_nodes_restart_for_their_own_settings_only() -> None:
         ("zones={p,q}", "three zones"),
         ("shards=0", "shards"),
         ("shrads=2", "shrads"),
+        ("restore=yes", "restore"),
         ("shard.drainZone=p", "none of"),
     ],
 )

@@ -7,7 +7,7 @@ images:
   pullPolicy: IfNotPresent
   pullSecrets: []
 
-# Each of three zones runs one shard node for each shard. To grow, raise this and run `sheaf rebalance`.
+# Each of three zones runs one shard node for each shard. To grow, raise this and run `sheaf rebalance --shards N`.
 shards: 1
 # Three values of the machines' zoneLabel. With none, Sheaf's zones are a, b and c. They share no machine, and
 # the scheduler tries to keep them in different real zones.
@@ -16,8 +16,11 @@ zoneLabel: topology.kubernetes.io/zone
 # For a trial only: lets all pods share a machine, whose loss then loses everything.
 oneMachine: false
 
-# Whether a job founds the cluster, once. Turn it off to restore snapshots into a new namespace.
+# Whether a job founds the cluster, once. Turn it off if the volumes come from another namespace, or from snapshots.
 init: true
+# Without init, no shard node starts until this is set: to the ID that `sheaf init --restore` prints, with which each
+# volume is then stamped; or to "none", if the volumes are the cluster's very own and it runs nowhere else.
+restore: ""
 
 clusterDomain: cluster.local
 # How long a pod's name may lead to its old address. Rollouts of etcd, controllers and routers allow for it.

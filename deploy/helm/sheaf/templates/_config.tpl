@@ -51,7 +51,8 @@ etcd_cert = "/etc/etcd-tls/tls.crt"
 etcd_key = "/etc/etcd-tls/tls.key"
 {{- end }}
 
+{{/* A pod carries its own file, so that one which restarts in the middle of an upgrade does not read the next. */}}
 {{- define "sheaf.annotations" -}}
 {{- $file := include (printf "sheaf.%s.toml" (last .)) (first .) }}
-{{- merge (dict "sheaf/config" (sha256sum $file)) (get (first .).Values (last .)).podAnnotations | toJson }}
+{{- merge (dict "sheaf/config" $file) (get (first .).Values (last .)).podAnnotations | toJson }}
 {{- end }}

@@ -50,7 +50,7 @@ name: {{ $role }}
 {{ include "sheaf.container" (list $root $role "sheaf") }}
 args:
   - {{ $role }}
-  - --config=/etc/sheaf/{{ $role }}.toml
+  - --config=/etc/sheaf-server/server.toml
   - --name=$(POD)
   - --advertise=$(POD_IP)
   - --machine={{ ternary "$(POD)" "$(MACHINE)" $root.Values.oneMachine }}
@@ -71,6 +71,7 @@ livenessProbe: {httpGet: {path: /live, port: http}, timeoutSeconds: 5, failureTh
 readinessProbe: {httpGet: {path: /ready, port: http}, timeoutSeconds: 2, periodSeconds: 2}
 volumeMounts:
   {{- include "sheaf.mounts" . | nindent 2 }}
+  - {name: server, mountPath: /etc/sheaf-server}
   {{- if eq $role "shard" }}
   - {name: data, mountPath: /var/lib/sheaf}
   {{- else if eq $role "controller" }}
@@ -83,15 +84,23 @@ volumeMounts:
 - {name: tls, mountPath: /etc/sheaf-tls}
 {{- end }}
 
-{{/* These two take a key of tls.secrets in place of a role. */}}
+{{/* These three take a key of tls.secrets in place of a role. */}}
 {{- define "sheaf.volumes" -}}
 - {name: config, configMap: {name: {{ (first .).Release.Name }}-config}}
 - {name: tls, secret: {{ include "sheaf.secret" . }}}
 {{- end }}
 
+{{- define "sheaf.secretName" -}}
+{{ get (first .).Values.tls.secrets (last .) | default (print (first .).Release.Name "-" (last .)) }}
+{{- end }}
+
 {{- define "sheaf.secret" -}}
-{{- $name := get (first .).Values.tls.secrets (last .) | default (print (first .).Release.Name "-" (last .)) -}}
-{secretName: {{ quote $name }}, defaultMode: 0440}
+{secretName: {{ include "sheaf.secretName" . | quote }}, defaultMode: 0440}
+{{- end }}
+
+{{- define "sheaf.server.volumes" -}}
+{{ include "sheaf.volumes" . }}
+- {name: server, downwardAPI: {items: [{path: server.toml, fieldRef: {fieldPath: "metadata.annotations['sheaf/config']"}}]}}
 {{- end }}
 
 {{- define "sheaf.claim" -}}
@@ -134,14 +143,31 @@ spec:
   ports: [{port: {{ last . }}}]
 {{- end }}
 
+{{/* For a role of three pods. */}}
 {{- define "sheaf.budget" -}}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 {{ include "sheaf.metadata" . }}
 spec:
-  maxUnavailable: 1
+  minAvailable: 2
   selector:
     matchLabels: {{- include "sheaf.labels" . | nindent 6 }}
+{{- end }}
+
+{{/*
+The spec of one budget for all zones. The further items are a zone's pods, and how many may be evicted. It gives an
+absolute number, because Kubernetes leaves a zone that has no pod out of the total.
+*/}}
+{{- define "sheaf.zonesBudget" -}}
+{{- $drained := (first .).Values.shard.drainZone }}{{ $each := index . 2 -}}
+minAvailable: {{ empty $drained | ternary (sub (mul 3 $each) (last .)) (mul 2 $each) }}
+selector:
+  matchLabels: {{- include "sheaf.labels" . | nindent 4 }}
+  {{- range $letter, $zone := include "sheaf.zones" (first .) | fromJson }}
+  {{- if eq $zone $drained }}
+  matchExpressions: [{key: sheaf/zone, operator: NotIn, values: [{{ $letter }}]}]
+  {{- end }}
+  {{- end }}
 {{- end }}
 
 {{- define "sheaf.metadata" -}}

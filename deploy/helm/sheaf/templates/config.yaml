@@ -3,6 +3,7 @@ apiVersion: v1
 kind: ConfigMap
 {{ include "sheaf.metadata" (list . "config") }}
 data:
+  {{- /* Pods of chart 0.1.0 read their roles' files here, until an upgrade has replaced them. */}}
   {{- range list "client" "shard" "router" "controller" }}
   {{ . }}.toml: | {{- include (printf "sheaf.%s.toml" .) $ | nindent 4 }}
   {{- end }}

@@ -23,5 +23,5 @@ spec:
       containers:
         - {{- include "sheaf.server" (append $role "") | nindent 10 }}
       volumes:
-        {{- include "sheaf.volumes" $role | nindent 8 }}
+        {{- include "sheaf.server.volumes" $role | nindent 8 }}
         - {name: etcd-tls, secret: {{ include "sheaf.secret" (list . "etcd-controller") }}}

@@ -4,6 +4,19 @@
 {{- $domain := print $name "." (include "sheaf.domain" .) }}
 {{- $members := list }}
 {{- range until 3 }}{{ $members = printf "%s-%d=https://%s-%d.%s:2380" $name . $name . $domain | append $members }}{{ end }}
+{{- /* etcd reads its authorities only as it starts. */}}
+{{- $secret := include "sheaf.secretName" (list . "etcd-member") | lookup "v1" "Secret" .Release.Namespace }}
+{{- $annotations := merge (dict "sheaf/authorities" (dig "data" "ca.crt" "" $secret | sha256sum)) .Values.etcd.podAnnotations }}
+{{- $settings := list $annotations .Chart.Version .Values.images.etcd .Values.images.pullPolicy .Values.images.pullSecrets (pick .Values "etcd" "zones" "zoneLabel" "oneMachine" "clusterDomain" "tls" "podSecurityContext") | toJson | sha256sum }}
+{{- /* Kubernetes restarts the members from the highest number down, and does not look at the lower ones. */}}
+{{- $set := lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
+{{- if and (eq (dig "status" "readyReplicas" 0 $set | int) 2) (ne (dig "metadata" "annotations" "sheaf/settings" "" $set) $settings) }}
+{{- range lookup "v1" "Pod" .Release.Namespace (print $name "-2") | dig "status" "conditions" list }}
+{{- if and (eq .type "Ready") (eq .status "True") }}
+{{- fail "this restarts etcd while one of its members is away: wait until all three are ready" }}
+{{- end }}
+{{- end }}
+{{- end }}
 {{- include "sheaf.names" (append $role 2379) }}
 ---
 {{ include "sheaf.budget" $role }}
@@ -11,6 +24,7 @@
 apiVersion: apps/v1
 kind: StatefulSet
 {{ include "sheaf.metadata" $role }}
+  annotations: {sheaf/settings: {{ quote $settings }}}
 spec:
   replicas: 3
   serviceName: {{ $name }}
@@ -21,7 +35,7 @@ spec:
   template:
     metadata:
       labels: {{- include "sheaf.labels" $role | nindent 8 }}
-      annotations: {{ toJson .Values.etcd.podAnnotations }}
+      annotations: {{ toJson $annotations }}
     spec:
       {{- include "sheaf.pod" (append $role "") | nindent 6 }}
       {{- include "sheaf.apart" $role | nindent 6 }}

@@ -10,7 +10,7 @@ rules:
   - {apiGroups: [apps], resources: [statefulsets], verbs: [get, list, watch]}
   - {apiGroups: [""], resources: [pods], verbs: [get, list, watch]}
   - {apiGroups: [""], resources: [configmaps], verbs: [create]}
-  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [get, patch], resourceNames: [{{ .Release.Name }}-shard]}
+  - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [get, list, watch, patch], resourceNames: [{{ .Release.Name }}-shard]}
   - apiGroups: [""]
     resources: [pods]
     verbs: [delete]

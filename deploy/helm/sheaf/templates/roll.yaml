@@ -1,51 +1,90 @@
 {{- /*
-Replaces the outdated shard nodes, a zone at a time. Every step can be repeated, so a new pod just starts again.
+The job that replaces outdated shard nodes, a zone at a time. Takes the root, Helm's event, and the letters of the zones
+whose nodes have never served. Every step can be repeated, so a new pod just starts again.
 Evictions know nothing of reservations, so none is allowed meanwhile.
 `kubectl delete` must not wait: it can take a pod's successor of the same name for the pod, and hang.
 */}}
-{{- $name := .Release.Name }}
-{{- $count := include "sheaf.nodesPerZone" . }}
+{{- define "sheaf.roll" -}}
+{{- $root := first . }}{{ $unstarted := last . }}{{ $name := $root.Release.Name }}
+{{- $zones := include "sheaf.zones" $root | fromJson }}
+{{- $count := include "sheaf.nodesPerZone" $root }}
 {{- $apply := "kubectl apply --server-side --field-manager=helm --force-conflicts --filename=/etc/sheaf/" }}
-{{- $revisions := dict }}
-{{- range $letter, $zone := include "sheaf.zones" . | fromJson }}
-{{- $_ := include "sheaf.shard.revision" (list $ $letter $zone) | set $revisions $letter }}
-{{- end }}
-
-{{- /* An upgrade leaves the job out if it sees that there is nothing to do, and no earlier one is unfinished. */}}
-{{- $isNeeded := lookup "batch/v1" "Job" .Release.Namespace (print $name "-roll") | empty | not }}
-{{- range $letter, $revision := $revisions }}
-{{- $set := lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $name "-shard-" $letter) }}
-{{- $isSame := dig "spec" "template" "metadata" "labels" "sheaf/revision" "" $set | eq $revision }}
-{{- $isRolled := eq (dig "status" "updatedReplicas" 0 $set | int) (dig "status" "replicas" 0 $set | int) }}
-{{- if not (and $isSame $isRolled) }}{{ $isNeeded = true }}{{ end }}
-{{- end }}
+{{- $nodes := include "sheaf.labels" (list $root "shard") | replace ": " "=" | replace "\n" "," }}
+{{- $stops := dict }}
+{{- range $letter, $zone := $zones }}
+{{- $revision := include "sheaf.shard.revision" (list $root $letter $zone) }}
+{{- $_ := printf "kubectl delete pods --wait=false --selector=%s,sheaf/zone=%s,sheaf/revision!=%s" $nodes $letter $revision | set $stops $letter }}
+{{- end -}}
 apiVersion: batch/v1
 kind: Job
-{{ include "sheaf.metadata" (list . "roll") }}
+{{ include "sheaf.metadata" (list $root "roll") }}
   annotations:
-    helm.sh/hook: post-rollback{{ if $isNeeded }},post-upgrade{{ end }}
+    helm.sh/hook: {{ index . 1 }}
     helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
 spec:
   podReplacementPolicy: Failed
   podFailurePolicy:
     rules: [{action: Ignore, onPodConditions: [{type: DisruptionTarget, status: "True"}]}]
   template:
-    {{- include "sheaf.job.pod" . | nindent 4 }}
+    {{- include "sheaf.job.pod" $root | nindent 4 }}
       initContainers:
-        {{- range empty .Values.etcd.existing | ternary (list "etcd" "controller") (list "controller") }}
-        {{- printf "kubectl rollout status statefulset/%s-%s" $name . | list $ . | include "sheaf.job.step" }}
+        {{- print $apply "no-evictions.yaml" | list $root "no-evictions" | include "sheaf.job.step" }}
+        {{- /* A pod that has not started needs no reservation, and might stand in the way of one. */}}
+        {{- range $letter, $stop := $stops }}
+        {{- $which := has $letter $unstarted | ternary "" " --field-selector=status.phase=Pending" }}
+        {{- list $root (print "unstarted-" $letter) (print $stop $which) | include "sheaf.job.step" }}
         {{- end }}
-        {{- print $apply "no-evictions.yaml" | list . "no-evictions" | include "sheaf.job.step" }}
-        {{- range $letter, $zone := include "sheaf.zones" . | fromJson }}
+        {{- range empty $root.Values.etcd.existing | ternary (list "etcd" "controller") (list "controller") }}
+        {{- printf "kubectl rollout status statefulset/%s-%s" $name . | list $root . | include "sheaf.job.step" }}
+        {{- end }}
+        {{- range $letter, $zone := $zones }}
         {{- $set := print $name "-shard-" $letter }}
-        {{- $nodes := include "sheaf.labels" (list $ "shard") | replace ": " "=" | replace "\n" "," }}
+        {{- if not (has $letter $unstarted) }}
         {{- $reserve := printf "sheaf safe-to-stop --cluster=/etc/sheaf --wait-s=86400 --reserve=%s-roll --zone=%s" $name $zone }}
-        {{- $stop := printf "kubectl delete pods --wait=false --selector=%s,sheaf/zone=%s,sheaf/revision!=%s" $nodes $letter (get $revisions $letter) }}
-        {{- list $ (print "reserve-" $letter) $reserve | include "sheaf.job.step" }}
-        {{- list $ (print "stop-" $letter) $stop | include "sheaf.job.step" }}
-        {{- include "sheaf.job.await" (list $set "updatedReplicas" $count) | list $ (print "replaced-" $letter) | include "sheaf.job.step" }}
-        {{- include "sheaf.job.await" (list $set "readyReplicas" $count) | list $ (print "ready-" $letter) | include "sheaf.job.step" }}
+        {{- list $root (print "reserve-" $letter) $reserve | include "sheaf.job.step" }}
+        {{- list $root (print "stop-" $letter) (get $stops $letter) | include "sheaf.job.step" }}
         {{- end }}
-        {{- print $apply "evictions.yaml" | list . "evictions" | include "sheaf.job.step" }}
+        {{- include "sheaf.job.await" (list $set "updatedReplicas" $count) | list $root (print "replaced-" $letter) | include "sheaf.job.step" }}
+        {{- include "sheaf.job.await" (list $set "readyReplicas" $count) | list $root (print "ready-" $letter) | include "sheaf.job.step" }}
+        {{- end }}
+      {{- $evictions := print $apply "evictions.yaml" | list $root "evictions" | include "sheaf.job.step" }}
+      {{- if eq (len $unstarted) 3 }}
+      containers: {{- $evictions }}
+      {{- else }}
+        {{- $evictions }}
       containers:
-        {{- printf "sheaf release --cluster=/etc/sheaf %s-roll" $name | list . "release" | include "sheaf.job.step" }}
+        {{- printf "sheaf release --cluster=/etc/sheaf %s-roll" $name | list $root "release" | include "sheaf.job.step" }}
+      {{- end }}
+{{- end }}
+
+{{- $name := .Release.Name }}
+{{- $isUnfounded := and .Values.init (not (lookup "v1" "ConfigMap" .Release.Namespace (print $name "-founded"))) }}
+{{- $unstarted := list }}{{ $isBlind := false }}
+{{- range $letter, $_ := include "sheaf.zones" . | fromJson }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace (print $name "-shard-" $letter) }}
+{{- if and (or $isUnfounded .spec.template.spec.schedulingGates) (not .status.readyReplicas) }}
+{{- $unstarted = append $unstarted $letter }}
+{{- end }}
+{{- else }}
+{{- $isBlind = true }}
+{{- end }}
+{{- end }}
+{{ include "sheaf.roll" (list . "post-rollback" list) }}
+{{- if or $isBlind (include "sheaf.shard.isOutdated" .) }}
+---
+{{ include "sheaf.roll" (list . "post-upgrade" $unstarted) }}
+{{- end }}
+---
+{{- /* Helm deletes the job of this name before it makes this one, which has no pod. So none outlives its revision. */}}
+apiVersion: batch/v1
+kind: Job
+{{ include "sheaf.metadata" (list . "roll") }}
+  annotations:
+    helm.sh/hook: pre-upgrade,pre-rollback,pre-delete
+    helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+spec:
+  completions: 0
+  template:
+    {{- include "sheaf.job.pod" . | nindent 4 }}
+      containers:
+        {{- list . "never" "sheaf --version" | include "sheaf.job.step" }}

@@ -9,7 +9,10 @@ spec:
   selector: {{- include "sheaf.labels" $role | nindent 4 }}
   ports: [{name: grpc, port: 7443}]
 ---
-{{ include "sheaf.budget" $role }}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+{{ include "sheaf.metadata" $role }}
+spec: {{- include "sheaf.zonesBudget" (list . "router" .Values.router.perZone 1) | nindent 2 }}
 {{- range $letter, $zone := include "sheaf.zones" . | fromJson }}
 ---
 apiVersion: apps/v1
@@ -45,5 +48,5 @@ spec:
         - {{- include "sheaf.server" (append $role $zone) | nindent 10 }}
           # It serves on until its address has left the name.
           lifecycle: {preStop: {sleep: {seconds: {{ $settle }}}}}
-      volumes: {{- include "sheaf.volumes" $role | nindent 8 }}
+      volumes: {{- include "sheaf.server.volumes" $role | nindent 8 }}
 {{- end }}

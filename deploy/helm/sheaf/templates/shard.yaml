@@ -2,7 +2,8 @@
 {{- include "sheaf.shard.check" . }}
 {{- include "sheaf.names" (append $role 7100) }}
 ---
-{{ include "sheaf.shard.budget" (list . 1) }}
+{{- /* If the job in roll.yaml will run, only its end allows evictions again. */}}
+{{ include "sheaf.shard.budget" (list . (include "sheaf.shard.isOutdated" . | empty | ternary 1 0)) }}
 {{- range $letter, $zone := include "sheaf.zones" . | fromJson }}
 ---
 apiVersion: apps/v1
