@@ -155,12 +155,12 @@ SourceFiles Survey(const RecordedSums& sums, const std::string& table, const Pat
   return SurveySource({table, path, path, {parts.begin(), parts.end()}, counted}, sums, skip);
 }
 
-bool Seals(const RecordedSums& sums, const std::string& table, const Path& path, const Paths& parts) {
-  return IsSealed({table, path, path, {parts.begin(), parts.end()}}, sums);
+std::set<Path> SealsOfParts(const RecordedSums& sums, const std::string& table, const Path& path, const Paths& parts) {
+  return SealsOf({table, path, path, {parts.begin(), parts.end()}}, sums);
 }
 
-void Seal(const Path& folder) {
-  std::ignore = RunWithoutGil([&] { return SealFolder(folder, Interrupted); });
+void SealPath(const Path& folder, bool as_is) {
+  std::ignore = RunWithoutGil([&] { return SealFolder(folder, Interrupted, as_is); });
 }
 
 void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths& folders,
@@ -176,6 +176,7 @@ void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths
     }
     SHEAF_TRY(CheckMarkersBeside(path, {parts}, self.watch, sums, skip));
     if (may_have_leftovers) SHEAF_TRY(CheckDeltaHasNoLeftovers({parts}, sums, skip));
+    SHEAF_TRY(CheckNoneWasKept({parts}, sums, skip, self.delta));
     return CheckUnmarkedTables({parts}, self.watch, sums, skip);
   });
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
@@ -245,7 +246,7 @@ void BindInput(nb::module_& module) {
   std::ignore = nb::class_<SourceFiles>(module, "SourceFiles");
   nb::class_<RecordedSums>(module, "RecordedSums")
       .def_ro("records", &RecordedSums::records)
-      .def("seals", Seals)
+      .def("seals", SealsOfParts)
       .def("survey", Survey);
   nb::class_<Input>(module, "Input")
       .def("__init__", Construct)
@@ -273,8 +274,9 @@ void BindInput(nb::module_& module) {
   module.def("packed_dim", [](uint8_t type, uint64_t row_bytes) {
     return ValueOrRaise(PackedShape(ElementType{type}, row_bytes)).dim;
   });
-  module.def("seal", Seal);
+  module.def("seal", SealPath);
   module.def("could_number_part", [](const Path& name) { return CouldNumberPart(name.native()); });
+  module.def("chooses_parts", ChoosesParts);
   module.def("totals_in", TotalsIn);
   module.def("has_hole", HasHole);
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {

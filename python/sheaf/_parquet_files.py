@@ -105,10 +105,11 @@ class ParquetFiles:
         folder = self._folder
         summaries = check_lists(folder, row_groups)
         files = folder.parts + summaries
-        sums = _native.check_sums(files, folder.folders, skip)
-        sealed = sums.seals(name, folder.path, folder.parts)
+        deciding = [each for each in folder.records if _native.chooses_parts(each)]
+        sums = _native.check_sums(folder.parts + deciding, folder.folders, skip)
+        self.seals = sums.seals(name, folder.path, folder.parts)
         has_total = check_complete(
-            folder, counted=counted, listed=bool(summaries), sealed=sealed, delta=self._delta
+            folder, counted=counted, listed=bool(summaries), sealed=bool(self.seals), delta=self._delta
         )
         self._check_by_products()
         if not (self._delta or counted):

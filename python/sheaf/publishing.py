@@ -87,13 +87,14 @@ def publish_files(
     return call.run(files)
 
 
-def seal(path: str | os.PathLike[str]) -> None:
+def seal(path: str | os.PathLike[str], *, as_is: bool = False) -> None:
     """Marks a folder as finished, with a list of its files' checksums, as `sheaf seal` does.
 
     Call it in the job that writes the folder, once every file is closed. A publish then refuses a file that
     is lost, added or changed, and the next publish of those tables refuses a folder that is not sealed.
+    With `as_is`, you vouch that the save is whole, whatever its holes and its files' times suggest.
     """
-    _native.seal(os.fspath(path))
+    _native.seal(os.fspath(path), as_is)
 
 
 def open_input(
@@ -110,16 +111,16 @@ def open_input(
     opened = _native.Input(delta, drop)
     types = declared_types(tables, dtype)
     sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
-    dated = []
+    parquet = []
     for name, table in tables.items():
         if isinstance(table, ParquetTable):
             sources[name] = files = table._open(name, opened)
-            dated.append(files.dated)
+            parquet.append(files)
         else:
             sources[name] = Arrays(name, table, types.get(name))
             Arrays.check_files(table, opened)
-    if delta:
-        _native.check_delta_has_no_old_table(dated)
+    if delta and parquet and not set.intersection(*(files.seals for files in parquet)):
+        _native.check_delta_has_no_old_table([files.dated for files in parquet])
     for name, source in sorted(sources.items()):
         if source.rows == 0 and not delta:
             raise InvalidArgumentError(f"{source.origin} has no rows")

@@ -100,7 +100,7 @@ Status FileWatch::CheckFile(const fs::path& path, const FileStamp& stamp, Writer
     return Error(
         Code::kInvalidArgument, path,
         " has blocks that were never written, and read as zeros; did its writer die? If the zeros are "
-        "meant, seal its folder, or record the file's checksum beside it: sha256sum ",
+        "meant, seal its folder with --as-is, or record the file's checksum beside it: sha256sum ",
         path.filename(), " > ", path.filename(), ".sha256");
   }
   return {};

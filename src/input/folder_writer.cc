@@ -63,7 +63,7 @@ struct ArraySpec {
   uint64_t bytes = 0;
 };
 
-using Digests = std::map<std::string, std::string>;
+using Digests = std::map<std::string, SealedFile>;
 
 class ArrayWriter {
  public:
@@ -90,7 +90,7 @@ class ArrayWriter {
     if (left_ != 0) return Error(Code::kCorrupt, path_, " did not get the expected number of rows");
     if (fsync(file_.get()) != 0) return ErrnoError(Cat("cannot write ", path_));
     SHEAF_TRY(SyncPath(path_.parent_path()));
-    digests[name_] = digest_.Hex();
+    digests[name_].digest = digest_.Hex();
     return {};
   }
 
@@ -150,7 +150,7 @@ Status WriteTables(const fs::path& folder, const Manifest& version,
   const std::span<const TableEntry> tables = version.tables;
   Digests digests;
   if (!version.meta.empty()) {
-    SHEAF_ASSIGN(digests[std::string(kExportMetadata)], WriteMetadata(folder, version.meta));
+    SHEAF_ASSIGN(digests[std::string(kExportMetadata)].digest, WriteMetadata(folder, version.meta));
   }
   for (size_t i = 0; i < tables.size(); ++i) {
     const TableEntry& table = tables[i];
@@ -169,7 +169,7 @@ Status WriteTables(const fs::path& folder, const Manifest& version,
     }));
     for (ArrayWriter* array : {&ids, &vectors}) SHEAF_TRY(array->Finish(digests));
   }
-  SHEAF_TRY(WriteSums(folder, digests, Cat(kExportSumsTitle, version.number, "\n")));
+  SHEAF_TRY(WriteSums(folder, {.files = std::move(digests)}, Cat(kExportSumsTitle, version.number, "\n")));
   if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
   SHEAF_TRY(SyncPath(folder));
   return CheckReadsBack(folder, tables);

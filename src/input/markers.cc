@@ -43,15 +43,20 @@ const fs::path* FindLaterFile(int64_t marked_ns, const Stamps& files) {
   return nullptr;
 }
 
+// IDs and indexes often stay the same from save to save.
+bool MayOutlastSaves(const fs::path& file) {
+  return DescribesFiles(file) || file.filename() == "key" || ParsePartName(file.stem().string()).stem == "ids";
+}
+
+// Its folder, if that is named like "day=1".
+fs::path PartitionOf(const fs::path& file) {
+  return file.parent_path().filename().native().find('=') == std::string::npos ? fs::path() : file.parent_path();
+}
+
 // A copy that took the marker first, and died, leaves files of the save before. Returns a file from before
-// a long pause. IDs and indexes often stay the same from save to save, and a whole table's partitions are
-// added one by one.
+// a long pause. A whole table's partitions are added one by one.
 const fs::path* FindEarlierFile(const Stamps& files, bool across_partitions = false) {
-  const auto partition_of = [&](const fs::path& file) {
-    return across_partitions || file.parent_path().filename().native().find('=') == std::string::npos
-               ? fs::path()
-               : file.parent_path();
-  };
+  const auto partition_of = [&](const fs::path& file) { return across_partitions ? fs::path() : PartitionOf(file); };
   std::map<fs::path, std::set<int64_t>> partitions;
   for (const auto& [path, stamp] : files) {
     if (!DescribesFiles(path)) partitions[partition_of(path)].insert(stamp.modified_ns);
@@ -62,11 +67,8 @@ const fs::path* FindEarlierFile(const Stamps& files, bool across_partitions = fa
     });
     if (after_pause != times.rend()) times.erase(times.begin(), times.find(*after_pause));
   }
-  const auto holds_ids = [](const fs::path& file) {
-    return file.filename() == "key" || ParsePartName(file.stem().string()).stem == "ids";
-  };
   for (const auto& [path, stamp] : files) {
-    if (DescribesFiles(path) || holds_ids(path)) continue;
+    if (MayOutlastSaves(path)) continue;
     if (!partitions.at(partition_of(path)).contains(stamp.modified_ns)) return &path;
   }
   // Other partitions' times may bridge a pause within one.
@@ -91,11 +93,32 @@ Stamps FilesUnder(const fs::path& marker, const Stamps& all) {
   return files;
 }
 
-// Checksums of single files would not do, since a later run writes its own.
-bool OneListHasAll(const RecordedSums& sums, const Stamps& files) {
-  return std::ranges::any_of(sums.lists, [&](const auto& list) {
-    return std::ranges::all_of(files, [&](const auto& file) { return list.second.contains(file.first); });
-  });
+template <class Listed>
+bool HasAll(const Listed& listed, const Stamps& files) {
+  return std::ranges::all_of(files, [&](const auto& file) { return listed.contains(file.first); });
+}
+
+struct Times {
+  Stamps files;
+  const Seal* seal = nullptr;  // The one that recorded them, if any.
+};
+
+// The times by which files are judged: those that the innermost seal of them all recorded, or else their own.
+// There are none if a list vouches for them all. Checksums of single files would not do, since a later run
+// writes its own.
+Times TimesOf(const Stamps& files, const RecordedSums& sums) {
+  if (std::ranges::any_of(sums.lists, [&](const auto& list) { return HasAll(list.second, files); })) return {};
+  Times times{.files = files};
+  for (const auto& [folder, seal] : sums.seals) {
+    if (!HasAll(seal.files, files)) continue;
+    times.seal = &seal;
+    for (auto& [file, stamp] : times.files) {
+      const std::optional<FileStamp>& recorded = seal.files.at(file).times;
+      if (!recorded) return {};
+      stamp = *recorded;
+    }
+  }
+  return times;
 }
 
 Result<std::vector<fs::path>> FindMarkers(const std::vector<fs::path>& files,
@@ -127,16 +150,26 @@ std::string WrittenAfter(const fs::path& file, const fs::path& marker) {
              ", so it may be of a later run that has not finished; a slow copy looks the same");
 }
 
-Status RefuseUnder(const fs::path& marker, std::string_view doubt) {
-  return Error(Code::kInvalidArgument, doubt, ". If the folder is whole, touch ", marker.filename(),
-               ", copy the writer's SHA256SUMS along with it, or give ", SkipFlag(NameToSkip(marker)));
+constexpr std::string_view kSealAsIs = "seal it with --as-is";
+
+Status RefuseUnder(const fs::path& marker, const Times& times, std::string_view doubt) {
+  const std::string unsealed = Cat("touch ", marker.filename(), ", copy the writer's SHA256SUMS along with it");
+  return Error(Code::kInvalidArgument, doubt, ". If the folder is whole, ", times.seal == nullptr ? unsealed : kSealAsIs,
+               ", or give ", SkipFlag(NameToSkip(marker)));
 }
 
 Status CheckMarker(const fs::path& marker, const Stamps& all, const RecordedSums& sums) {
   SHEAF_ASSIGN(const auto opened, OpenInputFile(marker));
-  const Stamps files = FilesUnder(marker, all);
+  const Times times = TimesOf(FilesUnder(marker, all), sums);
+  const Stamps& files = times.files;
   if (files.empty()) return {};
-  int64_t marked_ns = opened->stamp().modified_ns;
+  FileStamp marked = opened->stamp();
+  if (times.seal != nullptr) {
+    const auto sealed = times.seal->files.find(NormalPath(marker));
+    if (sealed == times.seal->files.end()) return {};  // It came after the seal, and so after them all.
+    marked = sealed->second.times.value_or(marked);
+  }
+  int64_t marked_ns = marked.modified_ns;
   // An index is often the same for each run, and left alone. Its files must still be of one run.
   if (IsIndexOfFiles(marker)) {
     const auto oldest =
@@ -144,25 +177,26 @@ Status CheckMarker(const fs::path& marker, const Stamps& all, const RecordedSums
     marked_ns = std::max(marked_ns, oldest->second.modified_ns);
   }
   const fs::path* later = FindLaterFile(marked_ns, files);
-  const fs::path* earlier = WasWrittenInPlace(opened->stamp()) ? nullptr : FindEarlierFile(files);
-  if ((later == nullptr && earlier == nullptr) || OneListHasAll(sums, files)) return {};
-  if (later != nullptr) return RefuseUnder(marker, WrittenAfter(*later, marker));
+  const fs::path* earlier = WasWrittenInPlace(marked) ? nullptr : FindEarlierFile(files);
+  if (later != nullptr) return RefuseUnder(marker, times, WrittenAfter(*later, marker));
+  if (earlier == nullptr) return {};
   return RefuseUnder(
-      marker,
+      marker, times,
       Cat(*earlier, " was written long before other files, so it may be of an earlier save than ", marker));
 }
 
 Status CheckNoneIsEarlier(Stamps files, const RecordedSums& sums, const std::set<std::string>& skip,
                           bool is_delta) {
   std::erase_if(files, [&](const auto& file) { return NamesRecord(skip, NameToSkipTime(file.first)); });
-  const fs::path* earlier = FindEarlierFile(files, is_delta);
-  if (earlier == nullptr || OneListHasAll(sums, files)) return {};
-  Stamps others = files;
+  const Times times = TimesOf(files, sums);
+  const fs::path* earlier = FindEarlierFile(times.files, is_delta);
+  if (earlier == nullptr) return {};
+  Stamps others = times.files;
   std::erase_if(others, [&](const auto& file) { return file.first.filename() == earlier->filename(); });
   return Error(
       Code::kInvalidArgument, *earlier, " was written long before other files of its ",
       is_delta ? "delta" : "table", ", so it may be of an earlier save. If the folder is whole, ",
-      is_delta ? "" : "create a file _SUCCESS there, or ", "give ",
+      times.seal != nullptr ? Cat(kSealAsIs, ", or ") : is_delta ? "" : "create a file _SUCCESS there, or ", "give ",
       FindEarlierFile(others, is_delta) == nullptr ? SkipFlag(NameToSkipTime(*earlier)) : "--skip '*:time'");
 }
 
@@ -225,7 +259,34 @@ Status CheckDeltaHasNoLeftovers(const std::vector<Stamps>& tables, const Recorde
                                 const std::set<std::string>& skip) {
   Stamps all;
   for (const Stamps& files : tables) all.insert(files.begin(), files.end());
-  return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
+  if (TimesOf(all, sums).seal == nullptr) return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
+  // A table that was left from the job's previous delta was in its previous seal: see CheckNoneWasKept.
+  for (const Stamps& files : tables) SHEAF_TRY(CheckNoneIsEarlier(files, sums, skip, /*is_delta=*/true));
+  return {};
+}
+
+Status CheckNoneWasKept(const std::vector<Stamps>& tables, const RecordedSums& sums,
+                        const std::set<std::string>& skip, bool is_delta) {
+  std::set<fs::path> kept;
+  for (const auto& [folder, seal] : sums.seals) {
+    for (const auto& [file, sealed] : seal.files) {
+      if (sealed.kept) kept.insert(file);
+    }
+  }
+  for (const Stamps& files : tables) {
+    std::set<fs::path> rewritten;  // A whole table, or a partition of one, may be frozen.
+    for (const auto& [file, stamp] : files) {
+      if (!kept.contains(file)) rewritten.insert(PartitionOf(file));
+    }
+    for (const auto& [file, stamp] : files) {
+      if (!kept.contains(file) || MayOutlastSaves(file) || NamesRecord(skip, NameToSkipTime(file))) continue;
+      if (!is_delta && !rewritten.contains(PartitionOf(file))) continue;
+      return Error(Code::kInvalidArgument, file,
+                   " was in the folder's previous seal, and other files were rewritten since, so it may be left "
+                   "from an earlier save. If the folder is whole, ", kSealAsIs, ", or give --skip '*:time'");
+    }
+  }
+  return {};
 }
 
 Status CheckDeltaHasNoOldTable(const std::vector<FilesAndSkip>& tables) {
@@ -267,10 +328,11 @@ Status CheckMarkersBeside(const fs::path& path, const std::vector<Stamps>& table
     SHEAF_ASSIGN(const int64_t marked_ns, StorageOf(marker).ModifiedNs(marker));
     const auto is_older = [&](const auto& file) { return file.second.modified_ns <= marked_ns; };
     for (const Stamps& files : tables) {
-      const fs::path* later = FindLaterFile(marked_ns, files);
-      if (later == nullptr || std::ranges::none_of(files, is_older) || OneListHasAll(sums, files)) continue;
+      const Times times = TimesOf(files, sums);
+      const fs::path* later = FindLaterFile(marked_ns, times.files);
+      if (later == nullptr || std::ranges::none_of(times.files, is_older)) continue;
       SHEAF_ASSIGN(const bool marked, IsMarked(files, input));
-      if (!marked) return RefuseUnder(marker, WrittenAfter(*later, marker));
+      if (!marked) return RefuseUnder(marker, times, WrittenAfter(*later, marker));
     }
   }
   return {};

@@ -16,8 +16,8 @@
 namespace sheaf {
 
 // Fails if one of `files` may be of another run than a _SUCCESS or the like in one of `folders` above it, or
-// than the .metadata, _metadata or index among `files`. A marker is left out if one list in `sums` has all
-// its files, or if a pattern in `skip` matches its name or, for the others, which must still be read,
+// than the .metadata, _metadata or index among `files`. Sealed files are judged by the times in their seal.
+// A marker is left out if another list in `sums` has all its files, or if a pattern in `skip` matches its name or, for the others, which must still be read,
 // "NAME:time".
 Status CheckMarkersAreLast(const std::vector<std::filesystem::path>& files,
                            const std::vector<std::filesystem::path>& folders, const RecordedSums& sums,
@@ -33,6 +33,11 @@ Status CheckUnmarkedTables(const std::vector<std::map<std::filesystem::path, Fil
 // or a part may write no file, and so leave the last one there.
 Status CheckDeltaHasNoLeftovers(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
                                 const RecordedSums& sums, const std::set<std::string>& skip);
+
+// Fails if a seal notes a file as kept from the save before, in a delta or beside rewritten files of its table,
+// unless a pattern in `skip` matches its "NAME:time".
+Status CheckNoneWasKept(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
+                        const RecordedSums& sums, const std::set<std::string>& skip, bool is_delta);
 
 // For Parquet, where each table has its own `skip`. Fails if a whole table was written long before another,
 // unless it skips the "NAME:time" of its last file.

@@ -25,9 +25,8 @@ constexpr int kMaxSettingsDepth = 32;
 constexpr size_t kLongList = 64;
 
 bool IsMarker(const fs::path& file) {
-  return SaysFinished(file) ||
-         NameMatches(file, {"*.done", "_started_*", "_committed_*", "_metadata", "_common_metadata",
-                            "*_$folder$", ".DS_Store", "._*", "Thumbs.db", ".git*", ".keep"});
+  return SaysFinished(file) || ChoosesParts(file) ||
+         NameMatches(file, {"*.done", "_common_metadata", "*_$folder$", ".DS_Store", "._*", "Thumbs.db", ".git*", ".keep"});
 }
 
 bool IsForPeople(const fs::path& file) {
@@ -151,6 +150,8 @@ std::string SkipFlag(std::string_view name, bool and_longer) {
 bool SaysFinished(const fs::path& file) {
   return NameMatches(file, {"_SUCCESS", "SUCCESS", "_DONE", "DONE"});
 }
+
+bool ChoosesParts(const fs::path& file) { return NameMatches(file, {"_started_*", "_committed_*", "_metadata"}); }
 
 bool CannotBeData(const fs::path& entry, bool is_folder) {
   if (is_folder)

@@ -12,6 +12,9 @@ namespace sheaf {
 // The marker that a writer leaves for a whole folder, such as _SUCCESS.
 bool SaysFinished(const std::filesystem::path& file);
 
+// A writer's record of which Parquet parts belong: _metadata, or one of Databricks' commits.
+bool ChoosesParts(const std::filesystem::path& file);
+
 // Markers, checksums, a README, a licence, pictures, and the folders of tools such as Git.
 bool CannotBeData(const std::filesystem::path& entry, bool is_folder);
 

@@ -16,7 +16,6 @@
 #include "input/export_format.h"
 #include "input/file_digest.h"
 #include "input/not_data.h"
-#include "input/seal.h"
 #include "input/storage.h"
 
 namespace sheaf {
@@ -26,46 +25,15 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPollPeriod = 100ms;
 constexpr size_t kBlockBytes = size_t{256} << 10;
-constexpr uint64_t kMaxListBytes = uint64_t{256} << 20;
-constexpr const char* kHexDigits = "0123456789abcdefABCDEF";
 constexpr size_t kShortestDigest = 32;
 constexpr std::string_view kCrcMagic("crc\0", 4);
-
-// One line of a list. The name is empty if the line has only a digest.
-struct Entry {
-  std::string digest;
-  fs::path name;
-};
 
 struct Claim {
   fs::path record;
   fs::path file;
   std::string digest;
+  Status if_different;  // If not the usual error.
 };
-
-// By its length, since SHA*SUMS may be any of them.
-const EVP_MD* AlgorithmOf(std::string_view digest) {
-  if (digest.find_first_not_of(kHexDigits) != std::string_view::npos) return nullptr;
-  for (const EVP_MD* each : {EVP_md5(), EVP_sha1(), EVP_sha224(), EVP_sha256(), EVP_sha384(), EVP_sha512()}) {
-    if (2 * static_cast<size_t>(EVP_MD_get_size(each)) == digest.size()) return each;
-  }
-  return nullptr;
-}
-
-// "DIGEST  NAME", "DIGEST *NAME", "DIGEST", or "SHA256 (NAME) = DIGEST".
-std::optional<Entry> ParseLine(std::string line) {
-  line.erase(line.find_last_not_of(" \t") + 1).erase(0, line.find_first_not_of(" \t"));
-  const size_t end = std::min(line.find_first_of(" \t"), line.size());
-  if (AlgorithmOf(line.substr(0, end)) != nullptr) {
-    const std::string name = line.substr(std::min(line.find_first_not_of(" \t*", end), line.size()));
-    return Entry{line.substr(0, end), name == "-" ? "" : name};
-  }
-  const size_t open = line.find('(');
-  const size_t close = line.rfind(')');
-  const std::string digest = line.substr(line.rfind(' ') + 1);
-  if (open >= close || close == std::string::npos || AlgorithmOf(digest) == nullptr) return std::nullopt;
-  return Entry{digest, line.substr(open + 1, close - open - 1)};
-}
 
 bool HasDigest(std::string_view line) {
   return !std::ranges::search_n(line, kShortestDigest, true, {}, [](unsigned char c) {
@@ -139,12 +107,6 @@ bool HasTheseCrcs(Stream& data, Stream& sums, size_t step) {
 
 bool IsFile(const fs::path& path) { return InputExists(path) && InputIsFile(path); }
 
-std::string NameToSkipRest(const fs::path& record) { return Cat(record.filename(), ":rest"); }
-
-bool IsSeal(std::string_view list) {
-  return list.find(kSumsCount) != std::string_view::npos && !list.starts_with(kExportSumsTitle);
-}
-
 // Files and folders are known by their real paths, whichever way a list or the caller spells them.
 class SumChecker {
  public:
@@ -172,30 +134,34 @@ class SumChecker {
     }
   }
 
-  Result<RecordedSums> Run() {
+  Result<RecordedSums> Run(const std::vector<fs::path>& files, const std::vector<fs::path>& folders) {
     SHEAF_ASSIGN(const std::set<fs::path> records, FindRecords());
-    for (const fs::path& record : records) SHEAF_TRY(Advise(record, Check(record)));
+    SHEAF_ASSIGN(Seals seals, CheckSealedNames(files, folders, records, skip_));
+    for (const fs::path& record : records) {
+      if (record.filename() != kSumsFile || !seals.seen.contains(RealPath(record.parent_path())))
+        SHEAF_TRY(AdviseSkipping(record, Check(record)));
+    }
+    result_.seals = std::move(seals.binding);
+    const std::set<fs::path> sealed = AddClaimsOfSeals(files);
     // Another day's list has the same names, so these only speak for files that no other list has.
-    const std::set<fs::path> vouched = result_.matched;
+    std::set<fs::path> vouched = result_.matched;
+    vouched.insert(sealed.begin(), sealed.end());
     for (const auto& [record, entries] : from_inside_)
-      SHEAF_TRY(Advise(record, CheckFromInside(record, entries, vouched)));
+      SHEAF_TRY(AdviseSkipping(record, CheckFromInside(record, entries, vouched)));
     SHEAF_TRY(ForEachFile(to_read_, interrupted_, [this](size_t position, const GoOn& go_on) {
-      return Advise(claims_[position].record, CheckClaim(position, go_on));
+      return AdviseSkipping(claims_[position].record, CheckClaim(position, go_on));
     }));
+    // A seal lists whatever it finds, so it does not make up for what another list leaves out.
     for (const auto& [record, listed] : result_.lists) {
       SHEAF_TRY(CheckNoneLeftOut(record, listed));
       result_.is_partial |= NamesRecord(skip_, NameToSkipRest(record));
     }
+    result_.matched.insert(sealed.begin(), sealed.end());
+    result_.is_partial |= !result_.seals.empty() && NamesRecord(skip_, NameToSkipRest(kSumsFile));
     return std::move(result_);
   }
 
  private:
-  static Status Advise(const fs::path& record, const Status& failure) {
-    if (failure.ok() || failure.code() == Code::kCancelled) return failure;
-    return Error(failure.code(), failure.message(), ". To publish without that check, give ",
-                 SkipFlag(record.filename().string()));
-  }
-
   Status Poll() {
     if (!interrupted_ || Now() < next_poll_) return {};
     next_poll_ = Now() + kPollPeriod;
@@ -217,22 +183,33 @@ class SumChecker {
         if (IsChecksumFile(path) && !NamesRecord(skip_, path.filename())) records.insert(path);
       }
     }
-    if (!NamesRecord(skip_, std::string(kSumsFile))) AddSealsAbove(records);
     return records;
   }
 
-  // Not in S3, where that would list every prefix up to the bucket. Nor other lists, whose names may have
-  // been taken in any folder.
-  void AddSealsAbove(std::set<fs::path>& records) const {
-    std::set<fs::path> seen;
-    for (const fs::path& place : places_) seen.insert(RealPath(place));
-    std::set<fs::path> climbed;
-    for (fs::path place : places_) {
-      while (!IsInS3(place) && climbed.insert(place).second) {
-        place = place.parent_path();
-        if (seen.insert(RealPath(place)).second && HasSeal(place, {})) records.insert(place / kSumsFile);
+  // Gives those of `files` that a seal has.
+  std::set<fs::path> AddClaimsOfSeals(const std::vector<fs::path>& files) {
+    std::map<fs::path, const fs::path*> read;
+    for (const fs::path& file : files) read[NormalPath(file)] = &file;
+    std::set<fs::path> sealed;
+    for (const auto& [folder, seal] : result_.seals) {
+      for (const auto& [top, is_above] : seal.tops) {
+        if (!is_above) result_.records.insert(top / kSumsFile);
+      }
+      for (const auto& [file, listed] : seal.files) {
+        const auto name = read.find(file);
+        if (name == read.end()) continue;
+        sealed.insert(*name->second);
+        AddClaim(*name->second, {folder / kSumsFile, file, listed.digest});
       }
     }
+    return sealed;
+  }
+
+  // The file is read later, beside the others.
+  void AddClaim(const fs::path& to_read, Claim claim) {
+    if (!claimed_.emplace(to_read, claim.digest).second) return;
+    to_read_.push_back(to_read);
+    claims_.push_back(std::move(claim));
   }
 
   bool IsInput(const fs::path& real) const { return files_.contains(real) || folders_.contains(real); }
@@ -257,29 +234,23 @@ class SumChecker {
                            " is cut short, or has checksums in a form that Sheaf cannot check");
     const bool concerns = Concerns(record);
     const bool could_concern = !IsAboutSomethingElse(record);
-    const bool is_far = std::ranges::find(places_, record.parent_path()) == places_.end();
     std::set<fs::path> names;
     size_t counted = 0;
     for (std::string line; std::getline(lines, line);) {
       if (line.starts_with(kSumsCount))
         std::from_chars(line.data() + kSumsCount.size(), line.data() + line.size(), counted);
       if (line.empty() || line.starts_with('#')) continue;
-      const std::optional<Entry> entry = ParseLine(line);
+      const std::optional<SumsLine> entry = ParseSumsLine(line);
       // A list that was cut short may end in the start of a digest.
       const bool is_cut = line.find_first_not_of(kHexDigits) == std::string::npos;
       if (entry && (record.has_extension() || !entry->name.empty())) {
         // What is left of a name may be that of a folder, or of an earlier file.
         if (counted == 0 || !lines.eof() || IsFile(record.parent_path() / entry->name))
           names.insert(entry->name);
-        SHEAF_TRY(is_far ? CheckDigest(record, record.parent_path() / entry->name, *entry)
-                         : CheckEntry(record, *entry, could_concern && !concerns));
+        SHEAF_TRY(CheckEntry(record, *entry, could_concern && !concerns));
       } else if ((concerns && (is_cut || HasDigest(line))) || (could_concern && NamesAFile(line))) {
         return unknown;
       }
-    }
-    if (IsSeal(*text) && (concerns || result_.lists.contains(record))) {
-      result_.lists.try_emplace(record);
-      result_.seals.insert(record);
     }
     const size_t entries = names.size();
     result_.of_export |= text->starts_with(kExportSumsTitle) && result_.lists.contains(record);
@@ -303,7 +274,7 @@ class SumChecker {
     // Hadoop ignores any other, too.
     if (!has_magic || step == 0 || !record.stem().string().starts_with('.')) return sums.status();
     const fs::path* name = Match(record, SubjectOf(record));
-    if (name == nullptr) return CheckNotLost(record, SubjectOf(record));
+    if (name == nullptr) return CheckUnread(record, SubjectOf(record));
     Stream data(*name, [this] { return Poll(); });
     const bool same = HasTheseCrcs(data, sums, step);
     SHEAF_TRY(sums.status());
@@ -313,7 +284,7 @@ class SumChecker {
 
   // The list may have been made in a folder further up, before its own was moved, or inside the folder that
   // it is named after.
-  Status CheckEntry(const fs::path& record, const Entry& entry, bool maybe_from_inside) {
+  Status CheckEntry(const fs::path& record, const SumsLine& entry, bool maybe_from_inside) {
     const fs::path subject = SubjectOf(record);
     if (entry.name.empty()) return CheckDigest(record, subject, entry);
     const bool names_folder = folders_.contains(RealPath(subject));
@@ -322,11 +293,12 @@ class SumChecker {
     for (auto first = relative.begin(); first != relative.end(); ++first) {
       fs::path rest;
       for (auto step = first; step != relative.end(); ++step) rest /= *step;
-      if (names_folder && IsFile(subject / rest)) return CheckDigest(record, subject / rest, entry);
+      if (names_folder && IsFile(subject / rest)) return CheckFound(record, subject / rest, entry, lost);
       const fs::path file = record.parent_path() / rest;
       const bool could_be_it = !lost || LiesInInput(file) || files_.contains(RealPath(file));
-      if (could_be_it && IsFile(file)) return CheckDigest(record, file, entry);
+      if (could_be_it && IsFile(file)) return CheckFound(record, file, entry, lost);
       if (!lost && LiesInInput(file)) lost = file;
+      if (!lost && names_folder && InputExists(subject / *first)) lost = subject / rest;
     }
     if (files_.contains(RealPath(subject))) return CheckDigest(record, subject, entry);
     if (lost || names_folder) return CheckDigest(record, lost.value_or(subject / relative), entry);
@@ -334,15 +306,23 @@ class SumChecker {
     return {};
   }
 
+  // A file that is not read stands in for a longer name, which is `lost`, only if it has that one's bytes.
+  Status CheckFound(const fs::path& record, const fs::path& file, const SumsLine& entry, const std::optional<fs::path>& lost) {
+    if (!lost || files_.contains(RealPath(file))) return CheckDigest(record, file, entry);
+    if (Status missing = CheckNotLost(record, *lost, skip_); !missing.ok())
+      AddClaim(file, {record, file, entry.digest, std::move(missing)});
+    return {};
+  }
+
   // For a list beside the input whose names fit nothing there, but may have been taken inside it.
-  Status CheckFromInside(const fs::path& record, const std::vector<Entry>& entries,
+  Status CheckFromInside(const fs::path& record, const std::vector<SumsLine>& entries,
                          const std::set<fs::path>& vouched) {
-    const bool adds_something = std::ranges::any_of(entries, [&](const Entry& entry) {
+    const bool adds_something = std::ranges::any_of(entries, [&](const SumsLine& entry) {
       const auto file = files_.find(RealPath(entry.name));
       return file != files_.end() && !vouched.contains(file->second[0]);
     });
     if (!adds_something) return {};
-    for (const Entry& entry : entries) SHEAF_TRY(CheckDigest(record, entry.name, entry));
+    for (const SumsLine& entry : entries) SHEAF_TRY(CheckDigest(record, entry.name, entry));
     return {};
   }
 
@@ -356,18 +336,10 @@ class SumChecker {
     const auto is_inside = [&](const fs::path& path) {
       return path.native().starts_with((scope / "").native());
     };
-    // A seal follows links to folders, which other lists may not.
-    const auto is_reached = [&](const fs::path& file) {
-      for (fs::path step = NormalPath(file); step.has_relative_path(); step = step.parent_path()) {
-        if (is_inside(RealPath(step.parent_path()) / step.filename())) return true;
-        if (IsInS3(file) || !result_.seals.contains(record)) break;
-      }
-      return false;
-    };
     for (const auto& [real, names] : files_) {
       const fs::path& file = names[0];
-      if (result_.matched.contains(file) || DescribesFiles(file)) continue;
-      if (!is_inside(real) && !is_reached(file)) continue;
+      if (result_.matched.contains(file) || DescribesFiles(file) || ChoosesParts(file)) continue;
+      if (!is_inside(real) && !is_inside(RealPath(NormalPath(file).parent_path()) / file.filename())) continue;
       return Error(
           Code::kInvalidArgument, record, " does not list ", file,
           ", so it may be cut short, or that file may be of another run. If it is meant to list only "
@@ -385,21 +357,20 @@ class SumChecker {
     return false;
   }
 
-  // The file is read later, beside the others.
-  Status CheckDigest(const fs::path& record, const fs::path& file, const Entry& entry) {
+  Status CheckDigest(const fs::path& record, const fs::path& file, const SumsLine& entry) {
     const fs::path* name = Match(record, file);
-    if (name == nullptr) return CheckNotLost(record, file);
-    to_read_.push_back(*name);
-    claims_.push_back({record, file, entry.digest});
+    if (name == nullptr) return CheckUnread(record, file);
+    AddClaim(*name, {record, file, entry.digest});
     return {};
   }
 
   Status CheckClaim(size_t position, const GoOn& go_on) const {
-    const auto& [record, file, digest] = claims_[position];
+    const auto& [record, file, digest, if_different] = claims_[position];
     SHEAF_ASSIGN(const std::unique_ptr<InputFile> opened, OpenDataFile(to_read_[position]));
     SHEAF_ASSIGN(const std::string found, DigestOfFile(*opened, AlgorithmOf(digest), go_on));
     const auto lower = [](unsigned char c) { return std::tolower(c); };
-    return std::ranges::equal(found, digest, {}, {}, lower) ? Status() : Mismatch(record, file);
+    if (std::ranges::equal(found, digest, {}, {}, lower)) return {};
+    return if_different.ok() ? Mismatch(record, file) : if_different;
   }
 
   // If the file is one of the input's, notes that the record has it, and gives the caller's name for it.
@@ -414,14 +385,8 @@ class SumChecker {
     return read->second.data();
   }
 
-  Status CheckNotLost(const fs::path& record, const fs::path& file) const {
-    if (!LiesInInput(file) || InputExists(file) || CannotBeData(file, false) ||
-        MatchesAny(skip_, file.filename()))
-      return {};
-    // The lack of an export's metadata would change the version, and that of a log would not.
-    if (IsByProduct(file, false) && file.filename() != kExportMetadata) return {};
-    return Error(Code::kInvalidArgument, NormalPath(file), " is missing, though ", record,
-                 " has its checksum");
+  Status CheckUnread(const fs::path& record, const fs::path& file) const {
+    return LiesInInput(file) ? CheckNotLost(record, file, skip_) : Status();
   }
 
   const std::set<std::string>& skip_;
@@ -432,9 +397,10 @@ class SumChecker {
   std::set<fs::path> folders_;
   fs::path top_;  // The folder that holds the others, if there are any.
   std::vector<fs::path> places_;
-  std::map<fs::path, std::vector<Entry>> from_inside_;
+  std::map<fs::path, std::vector<SumsLine>> from_inside_;
   std::vector<fs::path> to_read_;
   std::vector<Claim> claims_;  // For each of those.
+  std::set<std::pair<fs::path, std::string>> claimed_;
   RecordedSums result_;
 };
 
@@ -452,18 +418,11 @@ fs::path SubjectOf(const fs::path& record) {
          (record.extension() == ".crc" && stem.starts_with('.') ? stem.substr(1) : stem);
 }
 
-bool HasSeal(const fs::path& folder, const std::set<std::string>& skip) {
-  const fs::path list = folder / kSumsFile;
-  if (NamesRecord(skip, list.filename()) || NamesRecord(skip, NameToSkipRest(list))) return false;
-  const Result<std::string> text = ReadInputText(list, kMaxListBytes);
-  return text.ok() && IsSeal(*text);
-}
-
 Result<RecordedSums> CheckRecordedSums(const std::vector<fs::path>& files,
                                        const std::vector<fs::path>& folders,
                                        const std::set<std::string>& skip,
                                        const std::function<bool()>& interrupted) {
-  return SumChecker(files, folders, skip, interrupted).Run();
+  return SumChecker(files, folders, skip, interrupted).Run(files, folders);
 }
 
 }  // namespace sheaf

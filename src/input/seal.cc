@@ -11,8 +11,11 @@
 #include "base/bytes.h"
 #include "base/file.h"
 #include "base/random.h"
+#include "input/checkpoint.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
+#include "input/not_data.h"
+#include "input/seal_check.h"
 
 namespace sheaf {
 namespace {
@@ -24,18 +27,19 @@ constexpr std::string_view kUnfinishedSums = "._SHA256SUMS.";
 
 class Sealer {
  public:
-  explicit Sealer(fs::path top) : top_(std::move(top)) {}
+  Sealer(fs::path top, bool as_is) : top_(std::move(top)), as_is_(as_is) {}
 
   Result<Sealed> Run(const std::function<bool()>& interrupted) {
     SHEAF_TRY(AddFolder(top_));
-    if (watch_.files().empty()) return Error(Code::kInvalidArgument, top_, " holds nothing to seal");
+    if (watch_.files().empty() && std::ranges::none_of(files_, SaysFinished)) return Error(Code::kInvalidArgument, top_, " holds nothing to seal");
     SHEAF_TRY(watch_.Check());
-    std::vector<std::string> digests(files_.size());
+    std::vector<SealedFile> sealed(files_.size());
     std::atomic<uint64_t> bytes = 0;
     SHEAF_TRY(ForEachFile(files_, interrupted, [&](size_t i, const GoOn& go_on) -> Status {
       SHEAF_ASSIGN(const std::unique_ptr<InputFile> file, OpenInputFile(files_[i]));
       StartWriteback(files_[i]);
-      SHEAF_ASSIGN(digests[i], DigestOfFile(*file, EVP_sha256(), go_on));
+      SHEAF_ASSIGN(sealed[i].digest, DigestOfFile(*file, EVP_sha256(), go_on));
+      if (!as_is_) sealed[i].times = file->stamp();
       bytes += file->stamp().bytes;
       return SyncPath(files_[i]);
     }));
@@ -43,9 +47,9 @@ class Sealer {
     SHEAF_TRY(ForEachFile(folders, interrupted, [&](size_t i, const GoOn&) { return SyncPath(folders[i]); }));
     SHEAF_TRY(watch_.Check());
 
-    std::map<std::string, std::string> by_name;
-    for (size_t i = 0; i < files_.size(); ++i) by_name[files_[i].lexically_relative(top_)] = digests[i];
-    SHEAF_TRY(WriteSums(top_, by_name));
+    for (size_t i = 0; i < files_.size(); ++i) list_.files[files_[i].lexically_relative(top_)] = sealed[i];
+    if (!as_is_) SHEAF_TRY(CompareWithEarlierList());
+    SHEAF_TRY(WriteSums(top_, list_));
     return Sealed{.files = files_.size(), .bytes = bytes};
   }
 
@@ -56,13 +60,42 @@ class Sealer {
     sync_file_range(opened.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
 
+  // The list that is about to be replaced is the only evidence of what this save did not write.
+  Status CompareWithEarlierList() {
+    const Result<SumsFile> earlier = ReadSumsFile(top_);
+    const Result<int64_t> listed_ns = StorageOf(top_).ModifiedNs(top_ / kSumsFile);
+    if (!earlier.ok() || !listed_ns.ok()) return {};
+    bool has_news = false;
+    bool is_next_save = false;  // Rewriting only what was kept completes the same one.
+    for (const fs::path& file : watch_.files()) {
+      const auto before = earlier->files.find(file.lexically_relative(top_));
+      const bool is_new = before == earlier->files.end();
+      const bool differs = !is_new && before->second.digest != list_.files.at(before->first).digest;
+      has_news |= is_new || differs;
+      is_next_save |= differs && !before->second.kept;
+    }
+    for (const auto& [name, before] : earlier->files) {
+      if (const auto now = list_.files.find(name); now != list_.files.end()) {
+        const int64_t modified_ns = now->second.times.value_or(FileStamp()).modified_ns;
+        const bool is_untouched = before.times ? modified_ns == before.times->modified_ns : modified_ns <= *listed_ns;
+        now->second.kept = (is_next_save || before.kept) && is_untouched && now->second.digest == before.digest;
+      } else if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {}); !lost.ok() && !has_news) {
+        return Error(lost.code(), lost.message(), ". If it was removed on purpose, seal with --as-is");
+      }
+    }
+    return {};
+  }
+
   Status AddFolder(const fs::path& folder) {
     const fs::path real = RealPath(folder);
     if (!entered_.insert(real).second) return {};
     SHEAF_ASSIGN(const Listing listing, ListFolder(folder, watch_));
+    const size_t files_before = files_.size();
     for (const fs::path& file : listing.files) {
       SHEAF_TRY(watch_.AddFile(file));
       SHEAF_TRY(AddFile(file));
+      // Those formats have checksums of their own.
+      if (!as_is_ && !IsTorchCheckpointFile(file) && file.extension() != ".npz") watch_.RequireNoHole(file);
     }
     for (const auto* others : {&listing.not_data, &listing.by_products}) {
       for (const fs::path& entry : *others) {
@@ -70,6 +103,8 @@ class Sealer {
       }
     }
     for (const fs::path& inner : listing.folders) SHEAF_TRY(AddFolder(inner));
+    const std::string name = folder.lexically_relative(top_);
+    if (files_.size() == files_before && CanBeListed(name)) list_.empty_folders.insert(name);
     entered_.erase(real);
     return {};
   }
@@ -80,9 +115,12 @@ class Sealer {
            fs::is_regular_file(entry, ignored) && writers_.Find(entry) != WriterSearch::Outcome::kWriter;
   }
 
+  static bool CanBeListed(const std::string& name) {
+    return name.find_first_of("\r\n") == std::string::npos && !name.ends_with(' ') && !name.ends_with('\t');
+  }
+
   Status AddFile(const fs::path& file) {
-    const std::string name = file.lexically_relative(top_);
-    if (name.find_first_of("\r\n") != std::string::npos || name.ends_with(' ') || name.ends_with('\t')) {
+    if (!CanBeListed(file.lexically_relative(top_))) {
       return Error(Code::kInvalidArgument, "no list can name '", file,
                    "', which has a line break or ends in a space; rename it");
     }
@@ -91,6 +129,8 @@ class Sealer {
   }
 
   const fs::path top_;
+  const bool as_is_;
+  SumsFile list_;
   FileWatch watch_;  // What could be data.
   WriterSearch writers_;
   std::set<fs::path> entered_;  // The folders above the present one, to which a link may lead back.
@@ -99,20 +139,18 @@ class Sealer {
 
 }  // namespace
 
-Result<Sealed> SealFolder(const fs::path& folder, const std::function<bool()>& interrupted) {
+Result<Sealed> SealFolder(const fs::path& folder, const std::function<bool()>& interrupted, bool as_is) {
   if (IsInS3(folder))
     return Error(Code::kInvalidArgument, "only a local folder can be sealed: seal it, and then copy it to ",
                  folder);
   SHEAF_ASSIGN(const bool is_folder, StorageOf(folder).IsFolder(folder));
   if (!is_folder)
     return Error(Code::kInvalidArgument, folder, " is not a folder: seal the one that holds it");
-  return Sealer(RealPath(folder)).Run(interrupted);
+  return Sealer(RealPath(folder), as_is).Run(interrupted);
 }
 
-Status WriteSums(const fs::path& folder, const std::map<std::string, std::string>& digests,
-                 std::string_view title) {
-  std::string text = Cat(title, kSumsCount, digests.size(), "\n");
-  for (const auto& [name, digest] : digests) text += Cat(digest, "  ./", name, "\n");
+Status WriteSums(const fs::path& folder, const SumsFile& sums, std::string_view title) {
+  const std::string text = SumsText(sums, title);
   const fs::path list = folder / kSumsFile;
   const fs::path unfinished = folder / Cat(kUnfinishedSums, Uid::New());
   const Fd file(open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));

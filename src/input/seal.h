@@ -5,18 +5,12 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <map>
-#include <string>
 #include <string_view>
 
 #include "base/status.h"
+#include "input/sums_file.h"
 
 namespace sheaf {
-
-// The list of checksums of a sealed folder or an export, which `sha256sum -c` reads too.
-inline constexpr std::string_view kSumsFile = "SHA256SUMS";
-// Starts a line above the files, and is followed by their number. The first exports had no such line.
-inline constexpr std::string_view kSumsCount = "# Sheaf files: ";
 
 struct Sealed {
   uint64_t files = 0;
@@ -26,12 +20,14 @@ struct Sealed {
 // Lists the files under a local folder, following links. The files and folders are on the disk before the
 // list appears, whole, in place of any earlier one. It fails, and leaves that, if anything that could be data
 // is unfinished, open for writing or changing. A log that is still open is left out, as are tools' folders.
-Result<Sealed> SealFolder(const std::filesystem::path& folder, const std::function<bool()>& interrupted = {});
+//
+// A seal hides nothing that would have stopped a publish. So it also fails for a file with holes, or if the
+// folder has only lost files since its earlier list, and it records the files' times for a publish to judge.
+// With `as_is` the caller vouches for all that.
+Result<Sealed> SealFolder(const std::filesystem::path& folder, const std::function<bool()>& interrupted = {}, bool as_is = false);
 
-// Writes and syncs the folder's list, given the SHA-256 of each file by its name below the folder. `title` is
-// empty, or lines of comment.
-Status WriteSums(const std::filesystem::path& folder, const std::map<std::string, std::string>& digests,
-                 std::string_view title = {});
+// Writes and syncs the folder's list. `title` is empty, or lines of comment.
+Status WriteSums(const std::filesystem::path& folder, const SumsFile& sums, std::string_view title = {});
 
 // Puts a file, or a folder's names, on the disk.
 Status SyncPath(const std::filesystem::path& path);

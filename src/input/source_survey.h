@@ -16,10 +16,11 @@ struct TableSource {
   std::filesystem::path home;  // The table's own folder, or else `path`.
   std::set<std::filesystem::path> files;
   bool counted = false;  // An index, a total or a count of rows shows that none of them is missing.
+  bool has_own_folder = true;
 };
 
-// Whether one seal shows that the whole table was finished.
-bool IsSealed(const TableSource& table, const RecordedSums& sums);
+// The sealed folders that each show that the whole table was finished.
+std::set<std::filesystem::path> SealsOf(const TableSource& table, const RecordedSums& sums);
 
 SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
                          const std::set<std::string>& skip);

@@ -450,7 +450,8 @@ TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::s
   TableSource source{.name = table.source,
                      .path = path,
                      .home = table.folder.empty() ? path : table.folder,
-                     .counted = !InputIsFile(path)};
+                     .counted = !InputIsFile(path),
+ .has_own_folder = !table.folder.empty()};
   ForEachArray(table, [&](const ArrayFile& array) {
     const fs::path below = NormalPath(array.path).lexically_relative(NormalPath(source.home));
     const bool is_indexed = (array.indexed || array.pieces) && !below.has_parent_path();
@@ -524,6 +525,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   // A rank sends its part before its job renews the marker.
   if (extent == Extent::kWhole) SHEAF_TRY(CheckMarkersBeside(path, tables, input.watch, sums, options.skip));
   if (options.delta) SHEAF_TRY(CheckDeltaHasNoLeftovers(tables, sums, options.skip));
+  SHEAF_TRY(CheckNoneWasKept(tables, sums, options.skip, options.delta));
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   for (InputTable& table : input.tables) {

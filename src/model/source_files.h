@@ -7,12 +7,21 @@
 
 namespace sheaf {
 
+// The most that any one list of checksums says about a table. Each value says more than the one before.
+enum class ListReach : uint8_t {
+  kParts = 0,       // no list speaks for the whole table
+  kTable = 1,       // a plain list has all of its files
+  kTablesSeal = 2,  // its own folder is sealed
+  kSavesSeal = 3,   // so is a folder that could hold other tables
+};
+
 struct SourceFiles {
   uint32_t count = 0;
   bool listed = false;          // each is in a list of checksums
   bool allow_unlisted = false;  // the caller said to do without that
   bool complete = false;        // a list, an index, a total or a count of rows shows that none is missing
-  SHEAF_FIELDS(count, listed, allow_unlisted, complete)
+  std::optional<ListReach> reach;
+  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach)
 };
 
 }  // namespace sheaf

@@ -11,11 +11,12 @@ namespace {
 
 struct SealFlags {
   std::string folder;
+  bool as_is = false;
   bool json = false;
 };
 
 Status RunSeal(const SealFlags& flags) {
-  SHEAF_ASSIGN(const Sealed sealed, SealFolder(flags.folder));
+  SHEAF_ASSIGN(const Sealed sealed, SealFolder(flags.folder, {}, flags.as_is));
   if (flags.json) {
     PrintJson(Json::Object({{"files", sealed.files}, {"bytes", sealed.bytes}}));
   } else {
@@ -31,6 +32,7 @@ void AddSealCommand(Command& parent) {
   auto& flags = parent.MakeFlags<SealFlags>();
   parent.Add("seal", "Mark a trainer's finished output with a list of its files' checksums")
       .Required("DIR", &flags.folder, "The folder, once every file in it is written and closed")
+      .Option("--as-is", &flags.as_is, "Vouch that the save is whole, whatever its holes and its files' times suggest")
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunSeal(flags); });
 }

@@ -1,0 +1,62 @@
+// The text of a list of checksums, and what a seal adds to it in comments.
+#pragma once
+
+#include <openssl/evp.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "input/storage.h"
+
+namespace sheaf {
+
+// The list of checksums of a sealed folder or an export, which `sha256sum -c` reads too.
+inline constexpr std::string_view kSumsFile = "SHA256SUMS";
+// Starts a line above the files, and is followed by their number. The first exports had no such line.
+inline constexpr std::string_view kSumsCount = "# Sheaf files: ";
+inline constexpr uint64_t kMaxListBytes = uint64_t{256} << 20;
+inline constexpr const char* kHexDigits = "0123456789abcdefABCDEF";
+
+// The name is empty if the line has only a digest.
+struct SumsLine {
+  std::string digest;
+  std::filesystem::path name;
+};
+
+// "DIGEST  NAME", "DIGEST *NAME", "DIGEST", or "SHA256 (NAME) = DIGEST".
+std::optional<SumsLine> ParseSumsLine(std::string line);
+
+// By its length, since SHA*SUMS may be any of them. Null if it is no digest.
+const EVP_MD* AlgorithmOf(std::string_view digest);
+
+struct SealedFile {
+  std::string digest;
+  // Its times when it was sealed, which no copy can change. None if the sealer vouched for them.
+  std::optional<FileStamp> times;
+  bool kept = false;  // The folder's previous seal had it too, and other files were rewritten since.
+};
+
+// Names are relative to the list's folder.
+struct SumsFile {
+  bool is_seal = false;
+  size_t counted = 0;  // How many files it says that it has. 0 if it does not say.
+  std::map<std::string, SealedFile> files;
+  std::set<std::string> empty_folders;
+};
+
+// The folder's kSumsFile.
+Result<SumsFile> ReadSumsFile(const std::filesystem::path& folder);
+
+// `title` is empty, or lines of comment.
+std::string SumsText(const SumsFile& list, std::string_view title);
+
+// The pattern by which the caller says that a list is meant to leave files out.
+std::string NameToSkipRest(const std::filesystem::path& list);
+
+}  // namespace sheaf
