@@ -209,6 +209,9 @@ class Publisher {
   // Like Cancel, for a draft that any publisher's Begin gave. If that was aborted already, it succeeds and
   // spares a later draft with its key.
   virtual Status Discard(const DraftInfo& draft) = 0;
+  // Makes this publisher's OpenPart and Commit mean a draft that another's Begin gave. Once a key has been
+  // cancelled, OpenPart fails with kConflict unless Begin or this came first.
+  virtual Status Join(const DraftInfo& draft) = 0;
 };
 
 }  // namespace sheaf

@@ -182,6 +182,10 @@ void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
 }
 
+void CheckScales(const Input& self) {
+  for (const InputTable& table : self.tables) RaiseIfFailed(CheckHasNoOtherScales(table, self.tables));
+}
+
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
   NotePassedOver(entries, reason, self.passed_over);
 }
@@ -260,6 +264,7 @@ void BindInput(nb::module_& module) {
       .def("watch_mapped", WatchMapped)
       .def("check_files", CheckFiles, nb::arg("quickly") = false)
       .def("check_markers", CheckMarkers)
+      .def("check_scales", CheckScales)
       .def("pass_over", PassOver)
       .def("dry_run", Try)
       .def("publish", Publish)

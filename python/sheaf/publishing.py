@@ -110,6 +110,12 @@ def open_input(
         raise InvalidArgumentError("only a delta can delete rows: pass delta=True")
     opened = _native.Input(delta, drop)
     types = declared_types(tables, dtype)
+    # A delta must have the shapes that the cluster already knows.
+    if isinstance(dtype, str) and dtype in ROWWISE_TYPES and len(tables) > 1 and not delta:
+        raise InvalidArgumentError(
+            "tables of uint8 may be plain bytes, or packed in different ways: "
+            f"name each that has packed rows, as in dtype={{NAME: {dtype!r}}}"
+        )
     sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
     parquet = []
     for name, table in tables.items():
@@ -132,7 +138,17 @@ def open_input(
             with about(source.origin):
                 shape = packed_dim(declared, source.dtype, source.dim), element_type_number(declared)
         opened.add_table(name, source.origin, *shape, source.rows, source.numbered, source, ids, source.files)
+    if isinstance(dtype, str) and dtype not in ROWWISE_TYPES:
+        _check_some_table_has(dtype, [source for source in sources.values() if source.dim])
+    opened.check_scales()
     return opened
+
+
+def _check_some_table_has(dtype: str, sources: list[Source]) -> None:
+    if sources and all(source.dtype != dtype for source in sources):
+        raise InvalidArgumentError(
+            f"{sources[0].origin} holds {sources[0].dtype}, not {dtype}: dtype never converts"
+        )
 
 
 def declared_types(

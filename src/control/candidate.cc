@@ -292,13 +292,14 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
                       old.digest == table.digest;
     table.changed_in = same ? old.changed_in : number;
     table.replaced_in = same || (written && !IsRebuilt(draft, entry.name)) ? old.replaced_in : number;
-    if (draft.kind == DraftKind::kRollback) table.input = RecordAfterRollback(table.input, old.input);
+    if (draft.kind == DraftKind::kRollback) KeepHabits(table, old);
+    if (draft.kind == DraftKind::kPromotion)
+      KeepHabits(table, old, catalog.FindVersion(draft.source)->manifest.number);
     table.rolled_back = same ? old.rolled_back : draft.kind == DraftKind::kRollback;
     if (same) {
       table.overtook = old.overtook;
     } else if (draft.kind == DraftKind::kPromotion) {
       const VersionRecord& held = *catalog.FindVersion(draft.source);
-      table.input = RecordAfterPromotion(table.input, held.manifest.number, old);
       table.overtook = held.tables[i].overtook || held.manifest.number < catalog.resumed_at ||
                        old.changed_in > held.manifest.number ||
                        (found == before.end() && LastChange(catalog, draft.model) > held.manifest.number);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "control/input_rules.h"
 #include "control/models.h"
 #include "control/numbering.h"
 
@@ -30,6 +31,7 @@ Status DraftCalls::OnBegin(BeginDraft request, const Leader::Reply& reply) {
 
 Status DraftCalls::OnGetDraft(GetDraft request, const Leader::Reply& reply) {
   SHEAF_TRY(Admit(request.draft));
+  SHEAF_TRY(CheckWriterNamesAttempt(term_.catalog, request));
   state_.publication->Touch(request.draft, request.opens_part);
   return AwaitPhase(std::move(request.draft), DraftPhase::kWaiting, reply);
 }

@@ -1,5 +1,6 @@
 #include "control/input_records.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "control/levels.h"
@@ -8,65 +9,80 @@
 namespace sheaf {
 namespace {
 
+constexpr std::string_view kMayHaveLostFiles = ", and nothing shows that none is lost: if that is meant, pass --allow-shrink";
+
 std::optional<EarlierTable> FindIn(const VersionRecord* version, std::string_view name) {
   const auto position = version == nullptr ? std::nullopt : version->manifest.FindTable(name);
   if (!position) return std::nullopt;
   return EarlierTable{version->manifest.tables[*position], version->tables[*position]};
 }
 
-std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, const BeginDraft& request,
-                                             std::string_view predecessor, const TableChange& change) {
-  return FindEarlierTable(catalog, request.model, predecessor, change.name,
-                          change.shape.value_or(TableShape()));
+std::string_view Describe(ListReach reach) {
+  if (reach == ListReach::kSavesSeal) return "a seal of the whole save";
+  return reach == ListReach::kTablesSeal ? "a seal of the whole table" : "one list of the whole table";
 }
 
 Status CheckList(const TableChange& change, const SourceFiles& files, const EarlierTable& earlier) {
   const bool is_delta = change.change == ChangeKind::kPatch;
   const InputRecord& had = earlier.record.input;
-  if (files.listed || files.allow_unlisted ||
-      !(is_delta ? had.delta_listed : had.whole_listed).value_or(false))
-    return {};
-  return Error(
-      Code::kInvalidArgument, is_delta ? "the last delta for table " : "table ", change.name, earlier.where,
-      " came with a list of checksums, but no list has all of its new files, so their writer may not "
-      "have finished: if it no longer writes one, pass --skip SHA256SUMS");
+  if (files.allow_unlisted || !(is_delta ? had.delta_listed : had.whole_listed).value_or(false)) return {};
+  const ListReach needed = (is_delta ? had.delta_reach : had.whole_reach).value_or(ListReach::kParts);
+  if (files.listed && files.reach.value_or(needed) >= needed) return {};
+  return Error(Code::kInvalidArgument, is_delta ? "the last delta for table " : "table ", change.name, earlier.where,
+      " came with a list of checksums, but ",
+      files.listed ? Cat("that was ", Describe(needed), ", which its new files lack") : "no list has all of its new files",
+      ", so their writer may not have finished: if it no longer writes one, pass --skip SHA256SUMS");
+}
+
+// Whether the table must keep all its rows, since it may have lost files.
+bool LosesFiles(const BeginDraft& request, const TableChange& change, const EarlierTable& earlier) {
+  return change.files && change.change == ChangeKind::kReplace && !request.allow_shrink &&
+         !change.files->complete && change.files->count < earlier.record.input.files.value_or(0);
 }
 
 Status CheckCount(const TableChange& change, const SourceFiles& files, const EarlierTable& earlier) {
-  const uint32_t had = earlier.record.input.files.value_or(0);
   const uint64_t rows = change.upserts.value_or(0);
-  if (files.complete || files.count >= had || rows >= earlier.entry.rows) return {};
-  return Error(Code::kInvalidArgument, "table ", change.name, earlier.where, " came in ", had,
+  if (rows >= earlier.entry.rows) return {};
+  return Error(Code::kInvalidArgument, "table ", change.name, earlier.where, " came in ", earlier.record.input.files.value_or(0),
                " files and has ", earlier.entry.rows, " rows, but would shrink to ", rows, " rows from ",
-               files.count, files.count == 1 ? " file" : " files",
-               ", and nothing shows that none is lost: if that is meant, pass --allow-shrink");
+               files.count, files.count == 1 ? " file" : " files", kMayHaveLostFiles);
+}
+
+void KeepHabitsOfWholes(TableRecord& restored, const TableRecord& withdrawn) {
+  if (withdrawn.ids == IdOrigin::kGiven) restored.ids = IdOrigin::kGiven;
+  restored.input.whole_listed = std::max(restored.input.whole_listed, withdrawn.input.whole_listed);
+  restored.input.whole_reach = std::max(restored.input.whole_reach, withdrawn.input.whole_reach);
+}
+
+void KeepHabitsOfDeltas(TableRecord& restored, const TableRecord& withdrawn) {
+  restored.input.delta_listed = std::max(restored.input.delta_listed, withdrawn.input.delta_listed);
+  restored.input.delta_reach = std::max(restored.input.delta_reach, withdrawn.input.delta_reach);
 }
 
 }  // namespace
 
 std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string_view model,
-                                             std::string_view predecessor, std::string_view name,
-                                             TableShape shape) {
+                                             std::string_view predecessor, std::string_view name) {
   if (std::optional<EarlierTable> served = FindIn(catalog.Current(model), name)) return served;
   for (const VersionRecord& version : catalog.versions | std::views::reverse) {
     if (version.manifest.model != model || !version.manifest.held) continue;
     std::optional<EarlierTable> held = FindIn(&version, name);
-    if (!held || held->entry.shape != shape) continue;
+    if (!held) continue;
     held->where = Cat(" in the held version ", version.manifest.number);
     return held;
   }
   std::optional<EarlierTable> inherited = FindIn(VersionToInherit(catalog, predecessor), name);
-  if (!inherited || inherited->entry.shape != shape) return std::nullopt;
+  if (!inherited) return std::nullopt;
   inherited->where = Cat(" in the predecessor, ", predecessor, ",");
   return inherited;
 }
 
 Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor) {
   for (const TableChange& change : request.tables) {
-    const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, request, predecessor, change);
+    const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, request.model, predecessor, change.name);
     if (!change.files || !earlier) continue;
     SHEAF_TRY(CheckList(change, *change.files, *earlier));
-    if (change.change == ChangeKind::kReplace && !request.allow_shrink)
+    if (LosesFiles(request, change, *earlier))
       SHEAF_TRY(CheckCount(change, *change.files, *earlier));
   }
   return {};
@@ -76,14 +92,17 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
   if (!CheckUpgraded(term, "a record of input").ok()) return;
   for (const TableChange& change : request.tables) {
     const std::optional<EarlierTable> earlier =
-        FindEarlierTable(term.catalog, request, draft.terms.predecessor, change);
+        FindEarlierTable(term.catalog, request.model, draft.terms.predecessor, change.name);
+    if (earlier && LosesFiles(request, change, *earlier)) draft.terms.fewest_rows[change.name] = earlier->entry.rows;
     // The served table's own record may still change before the commit.
     InputRecord record = earlier && !earlier->where.empty() ? earlier->record.input : InputRecord();
     if (change.files && change.change == ChangeKind::kPatch) {
       record.delta_listed = change.files->listed;
+      record.delta_reach = change.files->reach;
     } else if (change.files) {
       record.files = change.files->count;
       record.whole_listed = change.files->listed;
+      record.whole_reach = change.files->reach;
     }
     if (record == InputRecord()) continue;
     draft.terms.inputs.resize(draft.tables.size());
@@ -97,20 +116,21 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
   const InputRecord& news = draft.terms.inputs[position];
   return {.files = news.files ? news.files : before.files,
           .whole_listed = news.whole_listed.has_value() ? news.whole_listed : before.whole_listed,
-          .delta_listed = news.delta_listed.has_value() ? news.delta_listed : before.delta_listed};
+          .delta_listed = news.delta_listed.has_value() ? news.delta_listed : before.delta_listed,
+          .whole_reach = news.whole_reach ? news.whole_reach : before.whole_reach,
+          .delta_reach = news.delta_reach ? news.delta_reach : before.delta_reach};
 }
 
-InputRecord RecordAfterRollback(InputRecord restored, const InputRecord& withdrawn) {
-  if (withdrawn.whole_listed.value_or(false)) restored.whole_listed = true;
-  if (withdrawn.delta_listed.value_or(false)) restored.delta_listed = true;
-  return restored;
+Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows) {
+  const auto fewest = draft.terms.fewest_rows.find(table);
+  if (fewest == draft.terms.fewest_rows.end() || rows >= fewest->second) return {};
+  return Error(Code::kInvalidArgument, "table ", table, " comes in fewer files than before, and would shrink from ",
+               fewest->second, " rows to ", rows, " different ones", kMayHaveLostFiles);
 }
 
-InputRecord RecordAfterPromotion(const InputRecord& promoted, uint64_t held, const TableRecord& withdrawn) {
-  InputRecord since = withdrawn.input;
-  if (withdrawn.replaced_in <= held) since.whole_listed.reset();
-  if (withdrawn.changed_in <= held) since.delta_listed.reset();
-  return RecordAfterRollback(promoted, since);
+void KeepHabits(TableRecord& restored, const TableRecord& withdrawn, std::optional<uint64_t> since) {
+  if (withdrawn.replaced_in > since) KeepHabitsOfWholes(restored, withdrawn);
+  if (withdrawn.changed_in > since) KeepHabitsOfDeltas(restored, withdrawn);
 }
 
 }  // namespace sheaf

@@ -19,11 +19,9 @@ struct EarlierTable {
   std::string where;  // for messages: empty for a served table, or as " in the predecessor, NAME,"
 };
 
-// The model's served table of that name. Or else one of this shape: its newest held one, or the
-// predecessor's.
+// The model's served table of that name, or else its newest held one, or else the predecessor's.
 std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string_view model,
-                                             std::string_view predecessor, std::string_view name,
-                                             TableShape shape);
+                                             std::string_view predecessor, std::string_view name);
 
 // Refuses files that lack the earlier table's list, and a whole table with both fewer files and fewer rows if
 // nothing shows that none is missing.
@@ -36,10 +34,11 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
 // The record of `table`, which is one of the draft's, once that is published.
 InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const InputRecord& before);
 
-// A rollback takes back the rows, but not the trainer's habit of writing a list.
-InputRecord RecordAfterRollback(InputRecord restored, const InputRecord& withdrawn);
+// The rule on fewer files again, once the nodes have counted the different IDs, which parts may repeat.
+Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows);
 
-// Nor does a promotion, for what was published since the version numbered `held`.
-InputRecord RecordAfterPromotion(const InputRecord& promoted, uint64_t held, const TableRecord& withdrawn);
+// A rollback takes back the rows, but not the trainer's habit of writing IDs and a list. Nor does a promotion,
+// for what was published `since` its version was held.
+void KeepHabits(TableRecord& restored, const TableRecord& withdrawn, std::optional<uint64_t> since = std::nullopt);
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 
 #include "control/admission.h"
 #include "control/candidate.h"
+#include "control/input_rules.h"
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -207,12 +208,67 @@ TEST_F(InputRecordsTest, AModelThatIsPublishedTableByTableInheritsForEach) {
   ExpectNeeds(Numbered("ctr-2"), "--allow-numbering");
 }
 
-TEST_F(InputRecordsTest, NeitherAnotherShapeNorTheRuleOfHalfTheRowsInherits) {
+TEST_F(InputRecordsTest, AnotherShapeInheritsButTheRuleOfHalfTheRowsDoesNot) {
   Publish(Whole("ctr-1", kListed));
   Publish(Whole("ctr-2", kListed, 1));
-  BeginDraft wider = Numbered("ctr-3");
-  wider.tables[0].shape->dim *= 2;
-  Publish(wider);
+  BeginDraft packed = Numbered("ctr-3");
+  packed.tables[0].shape = {16, ElementType::kInt8Rowwise};
+  ExpectNeeds(packed, "--allow-numbering");
+  packed.tables[0].numbered = false;
+  ExpectNeeds(packed, "--skip SHA256SUMS");
+  packed.tables[0].files = kListed;
+  Publish(packed);
+  for (const TableShape misread : {TableShape{24, ElementType::kUint8}, {40, ElementType::kInt4Rowwise}}) {
+    BeginDraft request = Whole("ctr-4", kListed);
+    request.tables[0].shape = misread;
+    ExpectNeeds(request, "--dtype");
+  }
+}
+
+TEST_F(InputRecordsTest, ALaterTableKeepsThePredecessorThatWasNamed) {
+  Publish(Whole("blue", kPlain));
+  BeginDraft first = Whole("green", kPlain);
+  first.like = "blue";
+  first.tables[0].name = "other";
+  Publish(first);
+  ExpectNeeds(Numbered("green"), "predecessor, blue, has IDs");
+}
+
+TEST_F(InputRecordsTest, ARollbackDoesNotForgetThatTheTrainerWritesIds) {
+  Publish(Numbered("default"));
+  const uint64_t first = last_;
+  Publish(Whole("default", kPlain));
+  Publish(TestCluster::Rollback("back", first));
+  ExpectNeeds(Numbered("default"), "--allow-numbering");
+}
+
+TEST_F(InputRecordsTest, NoLesserListPassesForTheSealOfTheWholeSave) {
+  const auto listed = [](ListReach reach) { return SourceFiles{.count = 8, .listed = true, .reach = reach}; };
+  Publish(Whole("m", listed(ListReach::kSavesSeal)));
+  Publish(Delta("m", listed(ListReach::kParts)));
+  Publish(Delta("m", listed(ListReach::kSavesSeal)));
+  for (const ListReach reach : {ListReach::kParts, ListReach::kTable, ListReach::kTablesSeal}) {
+    ExpectNeeds(Whole("m", listed(reach)), "a seal of the whole save");
+    ExpectNeeds(Delta("m", listed(reach)), "a seal of the whole save");
+  }
+  SourceFiles meant = listed(ListReach::kTable);
+  meant.allow_unlisted = true;
+  Publish(Whole("m", meant));
+  Publish(Whole("m", listed(ListReach::kTable)));
+}
+
+TEST_F(InputRecordsTest, IdsThatPartsRepeatDoNotMakeUpForLostFiles) {
+  Publish(Whole("m", kPlain));
+  ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginDraft, Whole("m", kFewer, kRows + 20)).ok());
+  const DraftRecord draft = cluster_.Saved().drafts[0];
+  EXPECT_TRUE(CheckRowCount(draft, draft.tables[0], nullptr, kRows).ok());
+  EXPECT_EQ(CheckRowCount(draft, draft.tables[0], nullptr, kRows - 1).code(), Code::kInvalidArgument);
+}
+
+TEST_F(InputRecordsTest, ATableNeedsAPart) {
+  BeginDraft request = Whole("m", std::nullopt);
+  request.parts = 0;
+  ExpectNeeds(request, "at least one part");
 }
 
 TEST_F(InputRecordsTest, ThePredecessorIsTheLastRelativeToBeMadeOrTheOneThatIsNamed) {

@@ -9,6 +9,7 @@
 
 #include "control/input_records.h"
 #include "control/renamings.h"
+#include "control/retry_keys.h"
 #include "protocol/catalog_changes.h"
 
 namespace sheaf {
@@ -18,7 +19,8 @@ std::string Describe(TableShape shape) { return Cat(shape.dim, " x ", ElementTyp
 
 std::optional<EarlierTable> FindServed(const Catalog& catalog, std::string_view model,
                                        std::string_view name) {
-  return FindEarlierTable(catalog, model, /*predecessor=*/{}, name, /*shape=*/{});
+  std::optional<EarlierTable> earlier = FindEarlierTable(catalog, model, /*predecessor=*/{}, name);
+  return earlier && earlier->where.empty() ? earlier : std::nullopt;
 }
 
 Status CheckRowLoss(const TableEntry& before, uint64_t rows_after) {
@@ -40,6 +42,15 @@ Status CheckNumbering(const EarlierTable& served, ChangeKind change, bool allowe
       served.record.ids == IdOrigin::kGiven ? " has IDs" : " may have IDs (an earlier release published it)",
       ", but its new rows have none and would be numbered from 0: if that is meant, pass "
       "--allow-numbering");
+}
+
+// A new model may change a table's shape, but these changes are what a forgotten or wrong --dtype makes.
+Status CheckStaysPacked(const EarlierTable& earlier, TableShape shape) {
+  const TableShape had = earlier.entry.shape;
+  const bool is_repacked = IsRowwise(shape.type) && shape != had && shape.row_bytes() == had.row_bytes();
+  if (!IsRowwise(had.type) || (shape.type != ElementType::kUint8 && !is_repacked)) return {};
+  return Error(Code::kInvalidArgument, "table ", earlier.entry.name, earlier.where, " is ", Describe(had),
+               ", but its new rows would be read as ", Describe(shape), ": declare them with --dtype or, if that is meant, pass --allow-reshape");
 }
 
 Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const TableChange& change,
@@ -97,14 +108,17 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::strin
   std::vector<std::string_view> added;
   for (const TableChange& change : request.tables) {
     if (change.change == ChangeKind::kDrop) continue;
-    if (const std::optional<EarlierTable> served = FindServed(catalog, request.model, change.name)) {
-      SHEAF_TRY(CheckServedTable(catalog, request, change, *served));
+    if (request.parts == 0)
+      return Error(Code::kInvalidArgument, "a draft that writes table ", change.name, " needs at least one part");
+    const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, request.model, predecessor, change.name);
+    if (earlier && earlier->where.empty()) {
+      SHEAF_TRY(CheckServedTable(catalog, request, change, *earlier));
     } else if (!request.allow_similar_names) {
       added.push_back(change.name);
     }
-    if (!change.numbered || change.upserts == 0) continue;
-    if (const auto earlier = FindEarlierTable(catalog, request.model, predecessor, change.name,
-                                              change.shape.value_or(TableShape())))
+    if (!earlier) continue;
+    if (change.shape && !request.allow_reshape) SHEAF_TRY(CheckStaysPacked(*earlier, *change.shape));
+    if (change.numbered && change.upserts != 0)
       SHEAF_TRY(CheckNumbering(*earlier, change.change, request.allow_numbering));
   }
   SHEAF_TRY(CheckFiles(catalog, request, predecessor));
@@ -137,6 +151,16 @@ Status CheckWhole(const DraftRecord& draft, const std::string& table, const Dige
                " equal to its input: their checksums differ. Did the input change while it was read?");
 }
 
+Status CheckWriterNamesAttempt(const Catalog& catalog, const GetDraft& request) {
+  const DraftRef& ref = request.draft;
+  const auto has_key = [&](const DraftRecord& draft) { return draft.key == ref.key && draft.model == ref.model; };
+  if (!request.opens_part || !ref.id.empty() || !HasCancel(catalog, ref) || std::ranges::none_of(catalog.drafts, has_key))
+    return {};
+  return Error(Code::kConflict, "an earlier draft with the key \"", ref.key,
+               "\" was cancelled, and this writer may be one of its own: pass --attempt with what `sheaf draft begin` printed, "
+               "or in a program call Begin or Join first");
+}
+
 Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contested, DraftRecord& draft) {
   const auto finished = draft.parts.find(request.number);
   const bool rewrites = finished != draft.parts.end();
@@ -156,7 +180,7 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contes
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
     if (const auto earlier =
-            FindEarlierTable(catalog, draft.model, draft.terms.predecessor, name, table->entry.shape))
+            FindEarlierTable(catalog, draft.model, draft.terms.predecessor, name))
       SHEAF_TRY(CheckNumbering(*earlier,
                                draft.terms.wholes.contains(name) ? ChangeKind::kReplace : table->change,
                                draft.terms.allow_numbering));
@@ -222,6 +246,7 @@ Status CheckRowCount(const DraftRecord& draft, const DraftTable& table, const Ta
                      uint64_t rows) {
   if (!CountsPatchedRows(draft, table.entry.name))
     SHEAF_TRY(CheckDeclaredRows(draft, table.entry.name, rows));
+  SHEAF_TRY(CheckRowsOfFewerFiles(draft, table.entry.name, rows));
   return before == nullptr || draft.allow_shrink ? Status() : CheckRowLoss(*before, rows);
 }
 

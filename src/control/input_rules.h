@@ -22,6 +22,9 @@ void PatchWherePossible(const Catalog& catalog, DraftRecord& draft);
 // Fails if a diff patched the table, and `digest` is not that of its whole input.
 Status CheckWhole(const DraftRecord& draft, const std::string& table, const Digest& digest);
 
+// Once a key has been cancelled, it alone does not tell the rerun's writers from the cancelled job's.
+Status CheckWriterNamesAttempt(const Catalog& catalog, const GetDraft& request);
+
 // Records a finished part in the draft, unless it numbered rows that must have IDs. An attempt that is
 // already there stays if it was opened later or is being committed, and then other rows are kConflict. A part
 // is `contested` if another attempt may be under way.

@@ -38,6 +38,16 @@ std::string NewestRelative(const Catalog& catalog, const std::string& model, con
   return newest;
 }
 
+// A model that is published table by table keeps the one that it first took after, while that exists.
+std::string DefaultPredecessor(const Catalog& catalog, const std::string& model, const ModelScope& scope) {
+  const std::optional<uint32_t> recorded = catalog.HasModel(model) ? catalog.Model(model).predecessor : std::nullopt;
+  for (const VersionRecord& version : catalog.versions) {
+    const std::string& other = version.manifest.model;
+    if (other != model && catalog.Model(other).serial == recorded && scope.Covers(other)) return other;
+  }
+  return NewestRelative(catalog, model, scope);
+}
+
 }  // namespace
 
 Result<std::string> ChoosePredecessor(const Term& term, const BeginDraft& request, const ModelScope& scope) {
@@ -45,7 +55,7 @@ Result<std::string> ChoosePredecessor(const Term& term, const BeginDraft& reques
   const bool is_needed = request.kind == DraftKind::kPublish && AddsTable(catalog, request);
   Status upgraded = CheckUpgraded(term, "naming a predecessor");
   if (request.like.empty())
-    return is_needed && upgraded.ok() ? NewestRelative(catalog, request.model, scope) : std::string();
+    return is_needed && upgraded.ok() ? DefaultPredecessor(catalog, request.model, scope) : std::string();
   SHEAF_TRY(ValidateModelName(request.like).Within("the predecessor"));
   SHEAF_TRY(scope.Check(request.like).Within(Cat("the predecessor, ", request.like)));
   if (!is_needed) return std::string();

@@ -447,8 +447,9 @@ TEST(Publication, ARepeatedBeginDoesNotUndoACancelButANewAttemptMayUseTheKey) {
 
 TEST(Publication, ACancelledDraftStaysCancelledIfEtcdIsLost) {
   TestCluster cluster;
-  BeginDraft request = Replace("one");
-  request.parts = 0;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  // It needs no part, so only the cancel stands in the way of its commit.
+  const BeginDraft request{.key = "drop", .tables = {{.name = "a", .change = ChangeKind::kDrop}}, .parts = 0};
   const DraftRef draft = *cluster.Write(request);
   for (auto& [name, node] : cluster.nodes) node.syncs_witness = false;
   EXPECT_FALSE(cluster.Call<DraftStatus>(kCancelDraft, draft).ok());

@@ -200,6 +200,12 @@ ArrayRole RoleOfFile(const fs::path& file) {
   return RoleNamed(ParsePartName(file.stem().string()).stem).value_or(nullptr);
 }
 
+Status CheckAgree(const HeaderNote& one, const HeaderNote& other) {
+  if (one.value == other.value) return {};
+  return Error(Code::kInvalidArgument, one.file, " and ", other.file, " differ in the note '", one.key,
+               "', so they may be of different saves. If they are of one, give ", SkipFlag(NameToSkipNote(one.key)));
+}
+
 }  // namespace
 
 void Bystanders::AddSetAside(const Listing& listing, const fs::path& owner) {
@@ -219,13 +225,21 @@ Status Bystanders::AddNotes(std::span<const HeaderNote> notes, const fs::path& o
     const fs::path series =
         owner.empty() ? file.parent_path() / ParseCountedName(file.stem().string()).stem : owner;
     const auto [first, is_new] = first_notes_.try_emplace({series, key}, note);
-    if (first->second.value != value) {
-      return Error(Code::kInvalidArgument, first->second.file, " and ", file, " differ in the note '", key,
-                   "', so they may be of different saves. If they are of one, give ", SkipFlag(name));
-    }
+    SHEAF_TRY(CheckAgree(first->second, note));
+    notes_[NormalPath(file)].push_back(note);
     if (!is_new) continue;
     (owner.empty() ? common_ : by_owner_[owner])
         .push_back({Cat("the note '", key, "' in the header of ", file), name, key, WordsOf(key)});
+  }
+  return {};
+}
+
+Status Bystanders::CheckNotesAgree(const std::map<fs::path, FileStamp>& files) const {
+  std::map<std::string, const HeaderNote*> first;
+  for (const auto& [file, stamp] : files) {
+    if (!notes_.contains(file)) continue;
+    for (const HeaderNote& note : notes_.at(file))
+      SHEAF_TRY(CheckAgree(*first.try_emplace(note.key, &note).first->second, note));
   }
   return {};
 }

@@ -45,6 +45,8 @@ class Bystanders {
   void AddSetAside(const Listing& listing, const std::filesystem::path& owner = {});
   // The notes in the headers of files that are read. Fails if the parts of one series disagree in one.
   Status AddNotes(std::span<const HeaderNote> notes, const std::filesystem::path& owner = {});
+  // The same for all the files of one table, whatever their names, as NormalPath gives them.
+  Status CheckNotesAgree(const std::map<std::filesystem::path, FileStamp>& files) const;
   const std::set<std::string>& patterns() const { return skip_; }
   // Whether the caller said to pass it over, which is then noted.
   bool Skips(const std::filesystem::path& entry);
@@ -79,6 +81,7 @@ class Bystanders {
   std::vector<Bystander> common_;
   std::map<std::filesystem::path, std::vector<Bystander>> by_owner_;
   std::map<std::pair<std::filesystem::path, std::string>, HeaderNote> first_notes_;  // By series and key.
+  std::map<std::filesystem::path, std::vector<HeaderNote>> notes_;
   std::vector<std::filesystem::path> not_data_;
   std::vector<std::filesystem::path> skipped_;
   std::vector<std::filesystem::path> not_chosen_;

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "batch/lanes.h"
 #include "input/not_data.h"
+#include "input/words.h"
 #include "model/manifest.h"
 
 namespace sheaf {
@@ -16,10 +17,6 @@ constexpr std::string_view kFusedByFbgemm =
     "is TorchRec's, and has no weight_qscale and weight_qbias, so its rows may be in FBGEMM's layout, which "
     "is padded and has the scale first. Quantise with quant_state_dict_split_scale_bias, or, if PyTorch's "
     "prepack made them, name the tensor .vectors";
-
-bool HoldsBytes(const ArrayLayout& layout) {
-  return layout.shape.size() == 2 && layout.scalar.kind == ScalarKind::kUnsigned && layout.scalar.bytes == 1;
-}
 
 uint64_t RowBytes(const ArrayLayout& layout) { return layout.columns() * layout.scalar.bytes; }
 
@@ -45,7 +42,7 @@ Result<TableShape> ShapeOfCodes(const ArrayFile& codes, std::optional<ElementTyp
   if (!type || !IsRowwise(*type)) {
     return Error(Code::kInvalidArgument,
                  "it has scales and biases, but nothing says how many bits a code has: give --dtype "
-                 "int8_rowwise or --dtype int4_rowwise. To publish the bare codes, give ",
+                 "int8_rowwise or --dtype int4_rowwise. To publish the bare codes, give --dtype uint8 ",
                  SkipFlag(scales.tensor), " ", SkipFlag(biases.tensor));
   }
   const bool is_int4 = type == ElementType::kInt4Rowwise;
@@ -59,6 +56,10 @@ Result<TableShape> ShapeOfCodes(const ArrayFile& codes, std::optional<ElementTyp
 }
 
 }  // namespace
+
+bool HoldsBytes(const ArrayLayout& layout) {
+  return layout.shape.size() == 2 && layout.scalar.kind == ScalarKind::kUnsigned && layout.scalar.bytes == 1;
+}
 
 void AttachScaling(ArrayFile& codes, RowScaling scaling) {
   for (const ArrayFile* each : {&scaling.scales, &scaling.biases}) {
@@ -121,11 +122,26 @@ Result<std::optional<TableShape>> RowwiseShape(const ArrayFile& vectors,
     return std::optional(*shape);
   };
   if (vectors.scaling) return named(ShapeOfCodes(vectors, type));
-  if (!type || !IsRowwise(*type) || !HoldsBytes(vectors.layout)) return std::optional<TableShape>();
-  if (!vectors.stated_type &&
-      MatchesAny({"*embedding_bags.*.weight", "*embeddings.*.weight"}, vectors.tensor))
-    return Error(Code::kInvalidArgument, vectors.Name(), " ", kFusedByFbgemm);
+  if (!HoldsBytes(vectors.layout) || type == ElementType::kUint8) return std::optional<TableShape>();
+  // TorchRec saves any table of a quantised collection as bytes, even one of floats.
+  if (!vectors.stated_type && MatchesAny({"*embedding_bags.*.weight", "*embeddings.*.weight"}, vectors.tensor)) {
+    return Error(Code::kInvalidArgument, vectors.Name(), " ", kFusedByFbgemm,
+                 ". Save floats as floats. To publish plain bytes, give --dtype TABLE=uint8");
+  }
+  if (!type || !IsRowwise(*type)) return std::optional<TableShape>();
   return named(PackedShape(*type, vectors.layout.columns()));
+}
+
+Status CheckHasNoOtherScales(const InputTable& table, std::span<const InputTable> all) {
+  if (!IsRowwise(table.shape.type)) return {};
+  for (const InputTable& other : all) {
+    if (&other == &table || other.rows != table.rows) continue;
+    if (!other.name.starts_with(table.name + ".") && !SpeaksOfScales(WordsOf(other.name))) continue;
+    return Error(Code::kInvalidArgument, other.origin, " may hold the scales of table '", table.name,
+                 "', though rows of ", ElementTypeName(table.shape.type),
+                 " must have their own; if they do, rename it");
+  }
+  return {};
 }
 
 Result<VectorReader> VectorReader::Open(const ArrayFile& vectors, TableShape shape) {

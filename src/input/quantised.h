@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "input/array_file.h"
+#include "input/input.h"
 #include "sheaf/table.h"
 
 namespace sheaf {
@@ -20,6 +21,9 @@ struct RowScaling {
   ArrayFile biases;
   bool are_zero_points = false;  // The bias is then minus the zero point times the scale.
 };
+
+// Whether it is a matrix of uint8.
+bool HoldsBytes(const ArrayLayout& layout);
 
 // Gives `codes` their scaling, and an objection if it does not fit them.
 void AttachScaling(ArrayFile& codes, RowScaling scaling);
@@ -33,6 +37,10 @@ Result<TableShape> PackedShape(ElementType type, uint64_t row_bytes);
 
 // None if the vectors, a matrix, are not of a row-wise type.
 Result<std::optional<TableShape>> RowwiseShape(const ArrayFile& vectors, std::optional<ElementType> declared);
+
+// Bare codes that were declared to be packed rows would lose their last bytes to a scale and a bias. So this
+// fails if `table` is of a row-wise type, and one of `all` looks like its scales.
+Status CheckHasNoOtherScales(const InputTable& table, std::span<const InputTable> all);
 
 // Reads vectors as rows of a table's shape, and packs those whose scales lie apart. As ArrayReader.
 class VectorReader {

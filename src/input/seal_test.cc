@@ -30,6 +30,14 @@ class SealTest : public ::testing::Test {
     return ScanVersionFolder(Path(folder), options).status().message();
   }
 
+  std::string SealAsIs() const { return SealFolder(Path(""), {}, /*as_is=*/true).status().message(); }
+  void MakeOld(const std::string& name) const { fs::last_write_time(Path(name), fs::last_write_time(Path(name)) - std::chrono::hours(1)); }
+  // As most copies do, it gives all files one time.
+  void LoseTimes() const {
+    const auto now = fs::file_time_type::clock::now();
+    for (const fs::path& file : fs::recursive_directory_iterator(Path(""))) fs::last_write_time(file, now);
+  }
+
   Folder out_;
 };
 
@@ -57,7 +65,7 @@ TEST_F(SealTest, ShowsATableThatIsLostWithTheEndOfTheList) {
   }
 }
 
-TEST_F(SealTest, HoldsAtAnyDepthButNotForAFolderThatCameLater) {
+TEST_F(SealTest, HoldsAtAnyDepthAndForAFolderThatCameLaterUnlessThatHasItsOwn) {
   out_.Put("run/model/tables/t/vectors.npy", PairsNpy("ab"));
   ASSERT_EQ(Seal(), "");
   EXPECT_TRUE(ScanVersionFolder(Path("run/model/tables"), {})->tables[0].files->listed);
@@ -65,7 +73,10 @@ TEST_F(SealTest, HoldsAtAnyDepthButNotForAFolderThatCameLater) {
       .Put("run/model/later/a/vectors.npy", PairsNpy("xy"));
   EXPECT_THAT(Scan("run/model/tables"), HasSubstr("does not match"));
   EXPECT_EQ(Scan("run/model/tables", {.skip = {"SHA256SUMS"}}), "");
-  EXPECT_FALSE(ScanVersionFolder(Path("run/model/later"), {})->tables[0].files->listed);
+  for (const char* path : {"run/model/later", "run/model/later/a", "run/model/later/a/vectors.npy"})
+    EXPECT_THAT(Scan(path, {.only = {"a"}}), HasSubstr("does not list")) << path;
+  ASSERT_EQ(Seal("run/model/later"), "");
+  EXPECT_EQ(Scan("run/model/later"), "");
 }
 
 TEST_F(SealTest, StandsInForAMarker) {
@@ -129,7 +140,8 @@ TEST_F(SealTest, AFailureLeavesTheEarlierList) {
 }
 
 TEST_F(SealTest, RefusesWhatIsNoLocalFolderWithData) {
-  out_.Put("empty/_SUCCESS", "");
+  out_.Put("empty/README", "").Put("quiet/_SUCCESS", "");
+  EXPECT_EQ(Seal("quiet"), "");
   EXPECT_THAT(Seal("empty"), HasSubstr("nothing to seal"));
   EXPECT_THAT(Seal("a/vectors.npy"), HasSubstr("not a folder"));
   EXPECT_THAT(Seal("absent"), HasSubstr("No such file"));
@@ -143,6 +155,97 @@ TEST_F(SealTest, LeavesOutOpenLogsToolsFoldersAndWhatACrashLeft) {
   EXPECT_EQ(SealFolder(Path(""))->files, 3);
   EXPECT_THAT(List(), Not(HasSubstr("open.log")));
   EXPECT_EQ(Scan("", {.skip = {"*.log", "latest"}}), "");
+}
+
+TEST_F(SealTest, RefusesAFileThatWasOnlyPartlyWritten) {
+  const std::string header = Npy("|u1", "1000000, 2", "");
+  out_.Put("a/vectors.npy", header);
+  fs::resize_file(Path("a/vectors.npy"), header.size() + 2'000'000);
+  EXPECT_THAT(Seal(), HasSubstr("never written"));
+  ASSERT_EQ(SealAsIs(), "");
+  EXPECT_EQ(Scan(), "");
+}
+
+TEST_F(SealTest, KeepsWhatTheTimesShowedThroughACopy) {
+  out_.Put("c/vectors-0-of-2.npy", PairsNpy("ab")).Put("c/vectors-1-of-2.npy", PairsNpy("cd"));
+  MakeOld("c/vectors-1-of-2.npy");
+  ASSERT_EQ(Seal(), "");
+  LoseTimes();
+  EXPECT_THAT(Scan(), HasSubstr("long before other files"));
+  out_.Put("_SUCCESS", "");
+  MakeOld("_SUCCESS");
+  ASSERT_EQ(Seal(), "");
+  LoseTimes();
+  EXPECT_THAT(Scan(), HasSubstr("was written after"));
+  MakeOld("_SUCCESS");
+  ASSERT_EQ(SealAsIs(), "");
+  EXPECT_EQ(Scan(), "");
+}
+
+TEST_F(SealTest, ASlowCopyOfASealedSaveIsSound) {
+  out_.Put("c/vectors-0.npy", PairsNpy("ab")).Put("c/vectors-1.npy", PairsNpy("cd")).Put("_SUCCESS", "");
+  ASSERT_EQ(Seal(), "");
+  for (const char* name : {"_SUCCESS", "c/vectors-0.npy"}) MakeOld(name);
+  EXPECT_EQ(Scan(), "");
+}
+
+TEST_F(SealTest, ShowsWhatAReusedFolderKeptFromItsLastSave) {
+  out_.Put("c/vectors-0.npy", PairsNpy("ab")).Put("c/vectors-1.npy", PairsNpy("cd"));
+  ASSERT_EQ(Seal(), "");
+  out_.Put("c/vectors-0.npy", PairsNpy("ef"));
+  for (int again = 0; again < 2; ++again) {
+    ASSERT_EQ(Seal(), "");
+    EXPECT_THAT(Scan(), HasSubstr("vectors-1.npy was in the folder's previous seal"));
+  }
+  out_.Put("c/vectors-1.npy", PairsNpy("gh"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan(), "");  // The tables a and b are frozen, which a delta's cannot be.
+  EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("a/vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, DoesNotReplaceAListThatShowsALoss) {
+  ASSERT_EQ(Seal(), "");
+  fs::remove_all(Path("b"));
+  EXPECT_THAT(Seal(), HasSubstr("b/vectors.npy is missing"));
+  EXPECT_EQ(SealAsIs(), "");
+}
+
+TEST_F(SealTest, NoUnreadNamesakeStandsInForALostFileInAnyList) {
+  out_.Put("a/ids.npy", IdsNpy({7})).Put("ids.npy", IdsNpy({8, 9}));
+  ASSERT_EQ(Seal(), "");
+  fs::remove(Path("a/ids.npy"));
+  for (const std::string& list : {List(), List().substr(List().find('\n') + 1)}) {
+    out_.Put("SHA256SUMS", list).Put("vectors.npy", PairsNpy("zzzz"));
+    fs::remove_all(Path("b"));
+    EXPECT_THAT(Scan("", {.only = {"a"}, .skip = {"ids.npy"}}), HasSubstr("b/vectors.npy is missing"));
+  }
+}
+
+TEST_F(SealTest, ShowsTheLostIdsOfALoneArray) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(Seal(), "");
+  fs::remove(Path("a/ids.npy"));
+  EXPECT_THAT(Scan("a/vectors.npy", {.only = {"a"}}), HasSubstr("ids.npy is missing"));
+}
+
+TEST_F(SealTest, RefusesALaterPartThatIsALinkOrHasItsOwnSeal) {
+  out_.Put("c/part-0/vectors.npy", PairsNpy("ab"));
+  ASSERT_EQ(Seal(), "");
+  fs::create_directory_symlink("part-0", Path("c/part-1"));
+  EXPECT_THAT(Scan(), HasSubstr("does not list"));
+  fs::remove(Path("c/part-1"));
+  out_.Put("c/part-1/vectors.npy", PairsNpy("cd"));
+  ASSERT_EQ(Seal("c/part-1"), "");
+  EXPECT_THAT(Scan(), HasSubstr("does not list"));
+}
+
+TEST_F(SealTest, SaysHowMuchOfTheSaveItSpeaksFor) {
+  out_.Put("c/part-0-of-1/vectors.npy", PairsNpy("ab"));
+  for (const auto& [folder, reach] : {std::pair("c/part-0-of-1", ListReach::kParts), {"c", ListReach::kTablesSeal}, {"", ListReach::kSavesSeal}}) {
+    ASSERT_EQ(Seal(folder), "");
+    for (const char* path : {"", "c"})
+      EXPECT_EQ(ScanVersionFolder(Path(path), {.only = {"c"}})->tables[0].files->reach, reach) << folder;
+  }
 }
 
 TEST_F(SealTest, EveryRankMaySealAtOnce) {

@@ -261,12 +261,11 @@ class PartFinder {
       return tables.contains(table) || IsOwnName(table) || std::ranges::any_of(modules, lies_in_it);
     };
     for (const auto& [number, part] : parts_) {
-      // A file whose vectors are not named for the table does not name its tensors by table.
-      const bool beside_vectors = part.ids && part.vectors && part.ids->path == part.vectors->path &&
-                                  !IsOwnName(ParseTensorName(*part.vectors).table);
       // Skipping them would number the rows instead.
-      if (part.ids && !beside_vectors && !fits(*part.ids))
-        return NamedForAnother(*part.ids, "If these are its IDs, name the tensor 'ids'. If not, remove it");
+      if (const std::string way_on = part.ids ? part.ids->tensor + ":name" : "";
+          part.ids && !fits(*part.ids) && !NamesRecord(bystanders_.patterns(), way_on)) {
+        return NamedForAnother(*part.ids, Cat("If these are its IDs, name the tensor 'ids', or give ", SkipFlag(way_on), ". If not, remove it"));
+      }
       if (part.deleted && !fits(*part.deleted)) {
         return NamedForAnother(
             *part.deleted,

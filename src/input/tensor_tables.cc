@@ -27,14 +27,17 @@ PartName NameOfFile(const fs::path& file) { return ParseCountedName(file.stem().
 bool IsBareList(const ArrayFile& one) { return one.tensor == "ids" || one.tensor == "deleted"; }
 
 bool IsBare(const ArrayFile& one) {
-  return IsBareList(one) || one.tensor == "vectors" || one.tensor == "weight" || one.tensor == "embeddings";
+  return IsBareList(one) || one.tensor == "vectors" || one.tensor == "weight" || one.tensor == "embeddings" ||
+         one.tensor == kPackedWeight.substr(1);
 }
 
-// The files whose tensors are named only for what they are, with no table's name.
-std::set<fs::path> FilesOfOneUnnamedTable(const std::vector<ArrayFile>& arrays) {
+// The files whose tensors are named only for what they are, with no table's name. The files of a distributed
+// or indexed checkpoint are named by its writer.
+std::set<fs::path> FilesOfOneUnnamedTable(const std::vector<ArrayFile>& arrays, const IsChosenName& is_chosen) {
   std::set<fs::path> files;
   for (const ArrayFile& one : arrays) {
-    if (IsBareList(one)) files.insert(one.path);
+    const bool keeps_name = one.pieces || one.indexed || (is_chosen && is_chosen(one.tensor));
+    if (IsBareList(one) || !keeps_name) files.insert(one.path);
   }
   for (const ArrayFile& one : arrays) {
     if (!IsBare(one)) files.erase(one.path);
@@ -87,8 +90,8 @@ TensorName ParseTensorName(const ArrayFile& tensor) {
   return {.table = std::string(table), .module = std::string(module), .role = role};
 }
 
-std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays) {
-  const std::set<fs::path> unnamed = FilesOfOneUnnamedTable(arrays);
+std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays, const IsChosenName& is_chosen) {
+  const std::set<fs::path> unnamed = FilesOfOneUnnamedTable(arrays, is_chosen);
   std::vector<Tensor> tensors;
   for (const ArrayFile& array : arrays) {
     Tensor& tensor = tensors.emplace_back(Tensor{ParseTensorName(array), array, NameOfFile(array.path)});
@@ -97,6 +100,18 @@ std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays) {
   }
   SeparateNamesakes(tensors);
   return tensors;
+}
+
+Status CheckNamesAreClear(std::span<const Tensor> tensors) {
+  for (const Tensor& tensor : tensors) {
+    const std::string& own = tensor.array.tensor;
+    if (!tensor.named_after_file || own != "embeddings" || tensor.name.table == own) continue;
+    const auto is_its_list = [&](const Tensor& other) { return other.name.table == tensor.name.table && IsBareList(other.array); };
+    if (std::ranges::any_of(tensors, is_its_list)) continue;
+    return Error(Code::kInvalidArgument, tensor.array.Name(), " has no IDs beside it, and could be the table '",
+                 tensor.name.table, "' or the table '", own, "'; choose with --table");
+  }
+  return {};
 }
 
 Status CheckAllFilesPresent(std::span<const fs::path> files, const std::set<std::string>& skip) {

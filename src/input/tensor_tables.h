@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -41,9 +42,14 @@ struct Tensor {
   bool named_after_file = false;
 };
 
-// Names the tensors of one folder. A file of just "ids" and "vectors" is the table that the file is named
-// after.
-std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays);
+using IsChosenName = std::function<bool(const std::string&)>;
+
+// Names the tensors of one folder. A file of just "vectors" or "weight", with or without "ids", is the table
+// that the file is named after, unless it has no IDs and the caller chose the tensor by its own name.
+std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays, const IsChosenName& is_chosen = {});
+
+// For a caller who chose no tables. Fails for a lone "embeddings", which may as well be a table's name.
+Status CheckNamesAreClear(std::span<const Tensor> tensors);
 
 // Fails if a file named like "model-1-of-4" lacks one of its fellows.
 Status CheckAllFilesPresent(std::span<const std::filesystem::path> files, const std::set<std::string>& skip);

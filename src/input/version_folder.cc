@@ -52,7 +52,8 @@ class TableFinder {
     SHEAF_ASSIGN(Checkpoint checkpoint, ReadCheckpoint(files, options_.skip, watch_));
     SHEAF_TRY(bystanders_.AddNotes(checkpoint.notes));
     std::erase_if(checkpoint.arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
-    const std::vector<Tensor> tensors = NameTensors(checkpoint.arrays);
+    const std::vector<Tensor> tensors = NameTensors(checkpoint.arrays, [this](const std::string& name) { return AnswersToChoice(name); });
+    if (options_.only.empty()) SHEAF_TRY(CheckNamesAreClear(tensors));
     SHEAF_TRY(CheckNoneIsUnreadable(tensors));
     std::set<std::string> found = TablesAmong(tensors);
     for (const fs::path& folder : listing_.folders) found.insert(folder.filename().string());
@@ -129,7 +130,8 @@ class TableFinder {
       };
       return std::ranges::any_of(listing_.files, counts) &&
              std::ranges::none_of(listing_.files,
-                                  [](const fs::path& file) { return file.extension() == ".safetensors"; });
+                                  [](const fs::path& file) {
+   return file.extension() == ".safetensors" && !RoleNamed(ParsePartName(file.stem().string()).stem); });
     }
     // Files of named tensors in the folders of ranks could be of any table, and folders "0" and "1" two
     // tables.
@@ -330,6 +332,28 @@ Status CheckNoneIsRetyped(const PartsByTable& found, const FolderOptions& option
   return {};
 }
 
+// Nothing tells packed rows from plain bytes, or 8 bits from 4, so a row-wise type for all tables covers only a
+// lone one.
+Status CheckPackedRowsAreNamed(const PartsByTable& found, const PerTable<ElementType>& types) {
+  if (!types.all || !IsRowwise(*types.all)) return {};
+  std::set<std::string> sources;
+  std::map<std::string, const ArrayFile*> untyped;
+  for (const auto& [name, table] : found) {
+    for (const PartFiles& part : table.parts) {
+      if (!part.vectors || !HoldsBytes(part.vectors->layout) || types.named.contains(name)) continue;
+      sources.insert(table.source);
+      if (!part.vectors->stated_type) untyped.emplace(name, &*part.vectors);
+    }
+  }
+  for (const auto& [name, vectors] : untyped) {
+    if (sources.size() == 1 && !vectors->exported) continue;
+    return Error(Code::kInvalidArgument, vectors->Name(),
+                 vectors->exported ? " was exported as plain uint8" : " is one of several tables of uint8, which may be plain bytes or packed in different ways",
+                 "; name each table that has packed rows, as in --dtype ", name, "=", ElementTypeName(*types.all));
+  }
+  return {};
+}
+
 // "user.weight_scale" has a row for each of "user", under the same IDs.
 Status CheckScalesHaveIds(const std::vector<InputTable>& tables) {
   for (const InputTable& scales : tables) {
@@ -348,21 +372,6 @@ bool ShowsItsScales(const FoundTable& table) {
   return std::ranges::all_of(table.parts, [](const PartFiles& part) {
     return !part.vectors || part.vectors->stated_type || part.vectors->scaling;
   });
-}
-
-// Bare codes that were declared to be packed rows would lose their last bytes to a scale and a bias.
-Status CheckPackedRowsHaveNoOtherScales(const std::vector<InputTable>& tables, const PartsByTable& found) {
-  for (const InputTable& table : tables) {
-    if (!IsRowwise(table.shape.type) || ShowsItsScales(found.at(table.name))) continue;
-    for (const InputTable& other : tables) {
-      if (&other == &table || other.rows != table.rows) continue;
-      if (!other.name.starts_with(table.name + ".") && !SpeaksOfScales(WordsOf(other.name))) continue;
-      return Error(Code::kInvalidArgument, other.origin, " may hold the scales of table '", table.name,
-                   "', though rows of ", ElementTypeName(table.shape.type),
-                   " must have their own; if they do, rename it");
-    }
-  }
-  return {};
 }
 
 template <class Visit>
@@ -436,13 +445,21 @@ Status CheckFilesWithoutSums(const PartsByTable& found, const RecordedSums& sums
                SkipFlag(kSumsFile));
 }
 
-// A trainer's tables may lie beside an export's.
+// An export always has them, whatever list a copy of it was given later.
+Status CheckExportsHaveIds(const PartsByTable& found, const std::set<std::string>& skip) {
+  for (const auto& [name, table] : found) {
+    const PartFiles& part = table.parts.front();
+    if (!part.vectors || !part.vectors->exported || part.ids || MatchesAny(skip, "ids.npy")) continue;
+    return Error(Code::kInvalidArgument, part.vectors->Name(), " is of an export, whose ids.npy is missing. To number its rows, give ", SkipFlag("ids.npy"));
+  }
+  return {};
+}
+
+// A trainer's tables may lie beside an export's. And a trainer may keep an export's IDs.
 bool IsExported(const FoundTable& table, const RecordedSums& sums) {
-  bool exported = false;
-  ForEachArray(table, [&](const ArrayFile& array) {
-    exported |= array.exported || (sums.of_export && sums.matched.contains(array.path));
+  return std::ranges::any_of(table.parts, [&](const PartFiles& part) {
+    return part.vectors && (part.vectors->exported || (sums.of_export && sums.matched.contains(part.vectors->path)));
   });
-  return exported;
 }
 
 // An index or a total inside one part's folder, or after a rank's number, says nothing of the other parts.
@@ -479,12 +496,15 @@ Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& opti
     SHEAF_TRY(CheckAndWatch(table.parts, input));
     SHEAF_ASSIGN(input.tables.emplace_back(), AssembleTable(name, table.parts, options.types.For(name)));
   }
+  for (const auto& files : FilesOfEach(found)) SHEAF_TRY(bystanders.CheckNotesAgree(files));
   SHEAF_TRY(CheckBystanders(path, bystanders, found, input));
   SHEAF_TRY(CheckDeclarations(input.tables, options));
-  SHEAF_TRY(CheckPackedRowsHaveNoOtherScales(input.tables, found));
+  for (const InputTable& table : input.tables) {
+    if (!ShowsItsScales(found.at(table.name))) SHEAF_TRY(CheckHasNoOtherScales(table, input.tables));
+  }
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
   input.meta = finder.meta();
-  ForEachArray(found, [&](const ArrayFile& array) { input.is_export |= array.exported; });
+  for (const auto& [name, table] : found) input.is_export |= IsExported(table, {});
   return found;
 }
 
@@ -503,6 +523,8 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   Bystanders bystanders(options.skip);
   SHEAF_ASSIGN(const PartsByTable found, ReadHeaders(path, options, bystanders, input));
   if (extent == Extent::kWhole) {
+    // A delta or a part must have the shapes that the cluster already knows.
+    if (!options.delta) SHEAF_TRY(CheckPackedRowsAreNamed(found, options.types));
     SHEAF_TRY(CheckIsWhole(path, input.watch, options.skip));
     SHEAF_TRY(CheckNoRankIsLost(path, input.watch, options.skip));
     const bool may_be_one_ranks = input.delta && std::ranges::none_of(input.tables, &InputTable::numbered);
@@ -520,6 +542,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
     for (const auto& [name, table] : found) SHEAF_TRY(CheckNameHasNoTotal(table.folder, options.skip));
   }
   SHEAF_TRY(CheckFilesWithoutSums(found, sums, options, input.watch));
+  SHEAF_TRY(CheckExportsHaveIds(found, options.skip));
   SHEAF_TRY(CheckMarkersAreLast(input.watch.files(), input.watch.folders(), sums, options.skip));
   const auto tables = FilesOfEach(found);
   // A rank sends its part before its job renews the marker.

@@ -17,6 +17,7 @@
 #include "model/identity.h"
 #include "model/read_messages.h"
 #include "model/records.h"
+#include "model/source_files.h"
 #include "protocol/lineage.h"
 
 namespace sheaf {
@@ -72,7 +73,9 @@ struct InputRecord {
   // Whether a list of checksums came with the whole table, and with a delta.
   std::optional<bool> whole_listed;
   std::optional<bool> delta_listed;
-  SHEAF_FIELDS(files, whole_listed, delta_listed)
+  std::optional<ListReach> whole_reach;
+  std::optional<ListReach> delta_reach;
+  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach)
 
   bool operator==(const InputRecord&) const = default;
 };
@@ -180,7 +183,8 @@ struct DraftTerms {
   std::string predecessor;  // the model that its new tables take after, if any (control/predecessor.h)
   // What it sets or inherits, for each of the draft's tables. Empty if that is nothing.
   std::vector<InputRecord> inputs;
-  SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes, is_export, predecessor, inputs)
+  std::map<std::string, uint64_t> fewest_rows;  // of each table that comes in fewer files than before
+  SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes, is_export, predecessor, inputs, fewest_rows)
 };
 
 //   kWriting ──► kSealing ──► kProposed ──► published ──► retired

@@ -92,6 +92,9 @@ class GuardedPublisher final : public Publisher {
   Status Cancel(const std::string& key) override {
     return guard_.Run([&](Publisher& publisher) { return publisher.Cancel(key); });
   }
+  Status Join(const DraftInfo& draft) override {
+    return guard_.Run([&](Publisher& publisher) { return publisher.Join(draft); });
+  }
   Status Discard(const DraftInfo& draft) override {
     return guard_.Run([&](Publisher& publisher) { return publisher.Discard(draft); });
   }

@@ -20,6 +20,12 @@ Status CheckOptions(const Input& input, const PublishOptions& options) {
   return Error(Code::kInvalidArgument, "a diff takes whole tables, so it cannot be a delta too");
 }
 
+Result<DraftRef> ParseRef(const DraftInfo& draft) {
+  const std::optional<Uid> id = Uid::Parse(draft.id);
+  if (!id || id->empty()) return Error(Code::kInvalidArgument, "the attempt \"", draft.id, "\" is not one that beginning a draft gave");
+  return DraftRef{.id = *id, .key = draft.key};
+}
+
 class ClusterPublisher final : public Publisher {
  public:
   explicit ClusterPublisher(std::shared_ptr<ControlLink> link, std::shared_ptr<PathMemory> paths = nullptr)
@@ -54,12 +60,19 @@ class ClusterPublisher final : public Publisher {
   Status Cancel(const std::string& key) override { return End({.key = key}); }
 
   Status Discard(const DraftInfo& draft) override {
-    const std::optional<Uid> id = Uid::Parse(draft.id);
-    if (!id) return Error(Code::kInvalidArgument, "the draft is not one that Begin gave");
-    const DraftRef ref{.id = *id, .key = draft.key};
+    SHEAF_ASSIGN(const DraftRef ref, ParseRef(draft));
     // Other ranks may still be waiting to join it, and would begin another.
     SHEAF_ASSIGN(const DraftStatus found, link_->control().GetToEnd(ref));
     return End(ref, found.ticket);
+  }
+
+  Status Join(const DraftInfo& draft) override {
+    SHEAF_ASSIGN(const DraftRef ref, ParseRef(draft));
+    SHEAF_ASSIGN(const DraftStatus found, link_->control().Get(ref));
+    if (found.key != draft.key)
+      return Error(Code::kInvalidArgument, "the attempt ", draft.id, " is of the key \"", found.key, "\"");
+    begun_[draft.key] = ref.id;
+    return {};
   }
 
   Result<Published> PublishFolder(const std::string& path, const FolderOptions& folder,

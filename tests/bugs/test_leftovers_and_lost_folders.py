@@ -100,9 +100,9 @@ def test_a_table_that_is_lost_with_the_end_of_its_list_is_missed(shared: Cluster
     must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "a version without that table")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a module's own IDs can be named so")
 def test_another_tables_ids_of_the_same_length_are_not_taken(shared: Cluster, tmp_path: Path) -> None:
     (tmp_path / "user").mkdir()
     tensors: dict[str, Any] = {"emb.weight": np.ones((2, 4), np.float32), "item.ids": np.array([7, 9])}
     np.savez(tmp_path / "user" / "m.npz", **tensors)
     must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "users' rows under items' IDs")
+    assert sheaf.publish_files(shared, tmp_path, skip=["item.ids:name"])

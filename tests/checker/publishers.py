@@ -353,6 +353,8 @@ class Publisher:
             return begun
         for part in [] if begun.json()["published"] else range(operation.parts):
             words = [*operation.names(), "--part", part, *self._types(operation)]
+            if "attempt" in begun.json():  # Earlier releases have none.
+                words += ["--attempt", begun.json()["attempt"]]
             # Never in a retry, which the commit of the attempt before it may overtake.
             if not self._is_retry and self._random.random() < 0.5:
                 spoiled = self._scratch / f"spoiled{part}"

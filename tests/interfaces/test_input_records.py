@@ -4,6 +4,7 @@ Each loss here leaves a folder that looks sound, and is published if nothing cam
 """
 
 import itertools
+import json
 import os
 import shutil
 import string
@@ -17,6 +18,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from safetensors.numpy import save_file
 
 import sheaf
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
@@ -222,9 +224,12 @@ COVERED: dict[str, Callable[[Path, int], Path]] = {
     "files' total": named("t/rows-{}-of-{}.npz"),
     "folders' total": named("t/part-{}-of-{}"),
     "total in the path": named("model-{}-of-{}.npz"),
-    "seal": lambda folder, parts: sealed(named("t/part-{}")(folder, parts)),
     "parquet total": named("train-{}-of-{}.parquet"),
     "parquet folders' total": lambda folder, parts: finished(named("rank-{}-of-{}/a.parquet")(folder, parts)),
+}
+SEALED: dict[str, Callable[[Path, int], Path]] = {
+    "seal": lambda folder, parts: sealed(named("t/part-{}")(folder, parts)),
+    "parquet seal far above": lambda folder, parts: sealed(named("a/t/part-{}.parquet")(folder, parts)) / "a/t",
     "parquet seal": lambda folder, parts: sealed(named("part-{}.parquet")(folder, parts)),
     "parquet seal above": lambda folder, parts: sealed(named("t/part-{}.parquet")(folder, parts)) / "t",
 }
@@ -236,6 +241,13 @@ def test_a_smaller_job_needs_no_flag_if_it_shows_that_it_is_whole(
 ) -> None:
     publish = models.parquet if "parquet" in cover else models.files
     assert publish(COVERED[cover](tmp_path / "large", 2)) < publish(COVERED[cover](tmp_path / "small", 1))
+
+
+@pytest.mark.parametrize("layout", SEALED)
+def test_a_seal_does_not_show_that_the_last_rank_wrote(models: Models, tmp_path: Path, layout: str) -> None:
+    publish = models.parquet if "parquet" in layout else models.files
+    publish(SEALED[layout](tmp_path / "large", 2))
+    models.only_relatives_refuse(publish, SEALED[layout](tmp_path / "small", 1), NEEDS_SHRINK)
 
 
 def tear(out: Path) -> Path:
@@ -414,3 +426,95 @@ def test_sealed_parquet_needs_no_marker_but_may_not_change(models: Models, tmp_p
         (table / name).unlink()
     with pytest.raises(sheaf.InvalidArgumentError, match="is missing"):
         models.parquet(table)
+
+
+def test_a_seal_covers_the_records_that_choose_parts(models: Models, tmp_path: Path) -> None:
+    old, new = (f"part-00000-tid-{job}-{A}-1-1-c000.parquet" for job in (1, 2))
+    write(tmp_path, old, new)
+    (commit := tmp_path / "_committed_2").write_text(json.dumps({"added": [new], "removed": [old]}))
+    assert models.parquet(sealed(tmp_path))
+    commit.write_text(json.dumps({"added": [new, old]}))
+    with pytest.raises(sheaf.InvalidArgumentError, match="_committed_2 does not match"):
+        models.parquet(tmp_path)
+    commit.unlink()
+    with pytest.raises(sheaf.InvalidArgumentError, match="_committed_2 is missing"):
+        models.parquet(tmp_path)
+
+
+@pytest.mark.parametrize("marked", [False, True])
+def test_a_sealed_delta_may_have_a_quiet_table_and_a_slow_one(models: Models, tmp_path: Path, marked: bool) -> None:
+    def publish(out: Path, **options: Any) -> int:
+        tables = {name: out / name for name in "abc"}
+        return sheaf.publish_parquet(models.cluster, tables, model=models.old, **options)
+
+    publish(first := sealed(write(tmp_path / "first", *(f"{name}/part-0.parquet" for name in "abc"))))
+    publish(first, delta=True)
+    second = write(tmp_path / "second", "a/part-0.parquet", "b/part-0.parquet")
+    os.utime(second / "a/part-0.parquet", (1000, 1000))
+    (second / "c").mkdir()
+    if marked:
+        finished(second / "c")
+    assert publish(sealed(second), delta=True)
+
+
+def test_a_file_is_its_table_with_or_without_ids(models: Models, tmp_path: Path) -> None:
+    save_file({"ids": ids(0), "weight": vectors(0)}, file := tmp_path / "t.safetensors")
+    models.files(tmp_path)
+    for name, cause in ("weight", "t has IDs"), ("vectors", "t has IDs"), ("embeddings", "could be the table"):
+        save_file({name: vectors(0)}, file)
+        with pytest.raises(sheaf.InvalidArgumentError, match=cause):
+            models.files(tmp_path)
+        for choice in "t", f"t={name}":
+            assert models.files(tmp_path, models.other, tables=[choice])
+
+
+def test_one_tables_files_must_be_of_one_step_whatever_their_names(models: Models, tmp_path: Path) -> None:
+    save_file({"t.ids": ids(0)}, tmp_path / "keys.safetensors", {"step": "100"})
+    save_file({"t.weight": vectors(0)}, tmp_path / "rows.safetensors", {"step": "200"})
+    with pytest.raises(sheaf.InvalidArgumentError, match="differ in the note 'step'"):
+        models.files(tmp_path)
+
+
+BYTES = np.ones((10, 24), np.uint8)
+
+
+def test_a_bare_packed_type_retypes_no_other_table(models: Models, tmp_path: Path) -> None:
+    save_file({"t": BYTES, "counts": BYTES}, file := tmp_path / "model.safetensors")
+    with pytest.raises(sheaf.InvalidArgumentError, match="name each"):
+        models.files(file, dtype="int8_rowwise")
+    with pytest.raises(sheaf.InvalidArgumentError, match="name each"):
+        sheaf.publish(models.cluster, {"t": BYTES, "counts": BYTES}, dtype="int8_rowwise", model=models.old)
+    sheaf.publish(models.cluster, {"counts": BYTES}, model=models.old)
+    models.command("export", "--model", models.old, export := tmp_path / "export").check_returncode()
+    with pytest.raises(sheaf.InvalidArgumentError, match="exported as plain uint8"):
+        models.files(export, models.other, dtype="int8_rowwise")
+
+
+def test_packed_arrays_have_no_table_of_scales(models: Models) -> None:
+    tables = {"t": BYTES, "t_scale": vectors(0)}
+    with pytest.raises(sheaf.InvalidArgumentError, match="may hold the scales"):
+        sheaf.publish(models.cluster, tables, dtype={"t": "int8_rowwise"}, model=models.old)
+
+
+def test_torchrecs_bytes_are_not_taken_for_integers(models: Models, tmp_path: Path) -> None:
+    save_file({"ebc.embedding_bags.t.weight": BYTES}, tmp_path / "model.safetensors")
+    with pytest.raises(sheaf.InvalidArgumentError, match="is TorchRec's"):
+        models.files(tmp_path)
+    assert models.files(tmp_path, dtype={"t": "uint8"})
+
+
+def test_a_type_may_not_contradict_parquet(models: Models, tmp_path: Path) -> None:
+    table = sheaf.ParquetTable(write(tmp_path, "t.parquet") / "t.parquet")
+    with pytest.raises(sheaf.InvalidArgumentError, match="holds float32, not float16"):
+        sheaf.publish(models.cluster, {"t": table}, dtype="float16", model=models.old)
+
+
+def test_an_exported_packed_table_is_read_from_its_own_folder_but_not_without_its_ids(models: Models, tmp_path: Path) -> None:
+    sheaf.publish(models.cluster, {"t": (ids(1), BYTES)}, dtype="int8_rowwise", model=models.old)
+    models.command("export", "--model", models.old, tmp_path).check_returncode()
+    assert models.files(tmp_path / "t", models.other, tables=["t"])
+    models.command("verify", "--model", models.other, tmp_path).check_returncode()
+    for lost in "SHA256SUMS", "t/ids.npy":
+        (tmp_path / lost).unlink()
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"ids\.npy is missing"):
+        models.files(sealed(tmp_path), "unrelated")

@@ -81,32 +81,32 @@ def test_publishers_of_different_tables_neither_block_nor_overwrite_each_other(c
     cluster.assert_serves(3, slow | quick)
 
 
-def begin_again_after_a_cancel(cluster: Cluster) -> None:
+def begin_again_after_a_cancel(cluster: Cluster) -> tuple[str, str]:
     begin = ("draft begin", "--key", "job", "--parts", 1, "t=4,float32")
-    cluster.ask(*begin).json()
+    first = cluster.ask(*begin).json()["attempt"]
     cluster.ask("draft cancel", "--key", "job").json()
-    cluster.ask(*begin).json()
+    return first, cluster.ask(*begin).json()["attempt"]
 
 
 def test_a_cancelled_jobs_command_cannot_replace_a_part_of_the_rerun(cluster: Cluster) -> None:
     own, late = {"t": new_rows(range(10))}, {"t": new_rows(range(10))}
     write = ("draft write", "--key", "job", "--part", 0)
-    begin_again_after_a_cancel(cluster)
-    cluster.ask(*write, cluster.folder(own)).json()
-    cluster.ask(*write, cluster.folder(late))
+    _, rerun = begin_again_after_a_cancel(cluster)
+    cluster.ask(*write, "--attempt", rerun, cluster.folder(own)).json()
+    cluster.ask(*write, "--attempt", rerun, cluster.folder(late))  # It ran `begin` itself, too late.
     assert_refused(cluster.ask("draft commit", "--key", "job"), "conflict", "part 0")
 
-    begin_again_after_a_cancel(cluster)
+    _, rerun = begin_again_after_a_cancel(cluster)
     for _ in range(2):
-        cluster.ask(*write, cluster.folder(own)).json()
+        cluster.ask(*write, "--attempt", rerun, cluster.folder(own)).json()
     cluster.assert_serves(cluster.ask("draft commit", "--key", "job").json()["version"], own)
 
 
-@pytest.mark.xfail(strict=True, reason="it is the very command that the rerun's own rank would give")
 def test_a_cancelled_jobs_command_cannot_fill_a_missing_part_of_the_rerun(cluster: Cluster) -> None:
     late_rank = ("draft write", "--key", "job", "--part", 0, cluster.folder({"t": new_rows(range(10))}))
-    begin_again_after_a_cancel(cluster)
-    cluster.ask(*late_rank)
+    cancelled, _ = begin_again_after_a_cancel(cluster)
+    assert_refused(cluster.ask(*late_rank), "conflict", "--attempt")
+    assert cluster.ask(*late_rank, "--attempt", cancelled).code == "cancelled"
     assert cluster.ask("draft commit", "--key", "job").code != "ok"
 
 

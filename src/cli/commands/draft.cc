@@ -22,6 +22,7 @@ struct DraftFlags : ClusterFlags {
   bool estimated_rows = false;
 
   uint32_t part = 0;  // write
+  std::string attempt;
   std::string path;
   FolderFlags folder;
 };
@@ -39,11 +40,11 @@ Status Begin(const DraftFlags& flags) {
   SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags)));
   SHEAF_ASSIGN(const DraftInfo draft, publisher->Begin(spec));
   if (flags.json) {
-    PrintJson(Json::Object({{"key", draft.key}, {"published", draft.published}}));
+    PrintJson(Json::Object({{"key", draft.key}, {"attempt", draft.id}, {"published", draft.published}}));
   } else if (draft.published) {
     std::cout << "Draft " << draft.key << " was already published as version " << *draft.published << "\n";
   } else {
-    std::cout << "Draft " << draft.key << " is open for parts 0 to " << spec.parts - 1 << "\n";
+    std::cout << "Draft " << draft.key << " is open for parts 0 to " << spec.parts - 1 << ", as attempt " << draft.id << "\n";
   }
   return {};
 }
@@ -51,6 +52,7 @@ Status Begin(const DraftFlags& flags) {
 Status Write(const DraftFlags& flags) {
   SHEAF_ASSIGN(const FolderOptions folder, flags.folder.Parse(/*delta=*/false));
   SHEAF_ASSIGN(const auto publisher, Publisher::Connect(StartPublishing(flags)));
+  if (!flags.attempt.empty()) SHEAF_TRY(publisher->Join({.key = flags.key, .id = flags.attempt}));
   SHEAF_ASSIGN(const auto part, publisher->OpenPart(flags.key, flags.part));
   SHEAF_TRY(part->WriteFolder(flags.path, folder));
   SHEAF_TRY(part->Finish());
@@ -104,7 +106,8 @@ void AddDraftCommands(Command& parent) {
 
   Command& write = add("write", "Send one part. Writing it again replaces it", Write);
   write.Required("--part", &flags.part, "Which part this is, counted from 0")
-      .Required("PATH", &flags.path, "This rank's version folder or safetensors file");
+      .Required("PATH", &flags.path, "This rank's version folder or safetensors file")
+      .Option("--attempt", &flags.attempt, "As `begin` printed it. Needed once a draft with this key has been cancelled");
   flags.folder.AddTo(write);
 
   add("commit", "Publish the draft, if every part is written", Commit);
