@@ -155,7 +155,8 @@ SourceFiles Survey(const RecordedSums& sums, const std::string& table, const Pat
   return SurveySource({table, path, path, {parts.begin(), parts.end()}, counted}, sums, skip);
 }
 
-std::set<Path> SealsOfParts(const RecordedSums& sums, const std::string& table, const Path& path, const Paths& parts) {
+std::set<Path> SealsOfParts(const RecordedSums& sums, const std::string& table, const Path& path,
+                            const Paths& parts) {
   return SealsOf({table, path, path, {parts.begin(), parts.end()}}, sums);
 }
 

@@ -9,7 +9,8 @@
 namespace sheaf {
 namespace {
 
-constexpr std::string_view kMayHaveLostFiles = ", and nothing shows that none is lost: if that is meant, pass --allow-shrink";
+constexpr std::string_view kMayHaveLostFiles =
+    ", and nothing shows that none is lost: if that is meant, pass --allow-shrink";
 
 std::optional<EarlierTable> FindIn(const VersionRecord* version, std::string_view name) {
   const auto position = version == nullptr ? std::nullopt : version->manifest.FindTable(name);
@@ -28,10 +29,11 @@ Status CheckList(const TableChange& change, const SourceFiles& files, const Earl
   if (files.allow_unlisted || !(is_delta ? had.delta_listed : had.whole_listed).value_or(false)) return {};
   const ListReach needed = (is_delta ? had.delta_reach : had.whole_reach).value_or(ListReach::kParts);
   if (files.listed && files.reach.value_or(needed) >= needed) return {};
-  return Error(Code::kInvalidArgument, is_delta ? "the last delta for table " : "table ", change.name, earlier.where,
-      " came with a list of checksums, but ",
-      files.listed ? Cat("that was ", Describe(needed), ", which its new files lack") : "no list has all of its new files",
-      ", so their writer may not have finished: if it no longer writes one, pass --skip SHA256SUMS");
+  return Error(Code::kInvalidArgument, is_delta ? "the last delta for table " : "table ", change.name,
+               earlier.where, " came with a list of checksums, but ",
+               files.listed ? Cat("that was ", Describe(needed), ", which its new files lack")
+                            : "no list has all of its new files",
+               ", so their writer may not have finished: if it no longer writes one, pass --skip SHA256SUMS");
 }
 
 // Whether the table must keep all its rows, since it may have lost files.
@@ -43,9 +45,10 @@ bool LosesFiles(const BeginDraft& request, const TableChange& change, const Earl
 Status CheckCount(const TableChange& change, const SourceFiles& files, const EarlierTable& earlier) {
   const uint64_t rows = change.upserts.value_or(0);
   if (rows >= earlier.entry.rows) return {};
-  return Error(Code::kInvalidArgument, "table ", change.name, earlier.where, " came in ", earlier.record.input.files.value_or(0),
-               " files and has ", earlier.entry.rows, " rows, but would shrink to ", rows, " rows from ",
-               files.count, files.count == 1 ? " file" : " files", kMayHaveLostFiles);
+  return Error(Code::kInvalidArgument, "table ", change.name, earlier.where, " came in ",
+               earlier.record.input.files.value_or(0), " files and has ", earlier.entry.rows,
+               " rows, but would shrink to ", rows, " rows from ", files.count,
+               files.count == 1 ? " file" : " files", kMayHaveLostFiles);
 }
 
 void KeepHabitsOfWholes(TableRecord& restored, const TableRecord& withdrawn) {
@@ -79,11 +82,11 @@ std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string
 
 Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor) {
   for (const TableChange& change : request.tables) {
-    const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, request.model, predecessor, change.name);
+    const std::optional<EarlierTable> earlier =
+        FindEarlierTable(catalog, request.model, predecessor, change.name);
     if (!change.files || !earlier) continue;
     SHEAF_TRY(CheckList(change, *change.files, *earlier));
-    if (LosesFiles(request, change, *earlier))
-      SHEAF_TRY(CheckCount(change, *change.files, *earlier));
+    if (LosesFiles(request, change, *earlier)) SHEAF_TRY(CheckCount(change, *change.files, *earlier));
   }
   return {};
 }
@@ -93,7 +96,8 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
   for (const TableChange& change : request.tables) {
     const std::optional<EarlierTable> earlier =
         FindEarlierTable(term.catalog, request.model, draft.terms.predecessor, change.name);
-    if (earlier && LosesFiles(request, change, *earlier)) draft.terms.fewest_rows[change.name] = earlier->entry.rows;
+    if (earlier && LosesFiles(request, change, *earlier))
+      draft.terms.fewest_rows[change.name] = earlier->entry.rows;
     // The served table's own record may still change before the commit.
     InputRecord record = earlier && !earlier->where.empty() ? earlier->record.input : InputRecord();
     if (change.files && change.change == ChangeKind::kPatch) {
@@ -124,8 +128,9 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
 Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows) {
   const auto fewest = draft.terms.fewest_rows.find(table);
   if (fewest == draft.terms.fewest_rows.end() || rows >= fewest->second) return {};
-  return Error(Code::kInvalidArgument, "table ", table, " comes in fewer files than before, and would shrink from ",
-               fewest->second, " rows to ", rows, " different ones", kMayHaveLostFiles);
+  return Error(Code::kInvalidArgument, "table ", table,
+               " comes in fewer files than before, and would shrink from ", fewest->second, " rows to ", rows,
+               " different ones", kMayHaveLostFiles);
 }
 
 void KeepHabits(TableRecord& restored, const TableRecord& withdrawn, std::optional<uint64_t> since) {

@@ -50,7 +50,8 @@ Status CheckStaysPacked(const EarlierTable& earlier, TableShape shape) {
   const bool is_repacked = IsRowwise(shape.type) && shape != had && shape.row_bytes() == had.row_bytes();
   if (!IsRowwise(had.type) || (shape.type != ElementType::kUint8 && !is_repacked)) return {};
   return Error(Code::kInvalidArgument, "table ", earlier.entry.name, earlier.where, " is ", Describe(had),
-               ", but its new rows would be read as ", Describe(shape), ": declare them with --dtype or, if that is meant, pass --allow-reshape");
+               ", but its new rows would be read as ", Describe(shape),
+               ": declare them with --dtype or, if that is meant, pass --allow-reshape");
 }
 
 Status CheckServedTable(const Catalog& catalog, const BeginDraft& request, const TableChange& change,
@@ -109,8 +110,10 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::strin
   for (const TableChange& change : request.tables) {
     if (change.change == ChangeKind::kDrop) continue;
     if (request.parts == 0)
-      return Error(Code::kInvalidArgument, "a draft that writes table ", change.name, " needs at least one part");
-    const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, request.model, predecessor, change.name);
+      return Error(Code::kInvalidArgument, "a draft that writes table ", change.name,
+                   " needs at least one part");
+    const std::optional<EarlierTable> earlier =
+        FindEarlierTable(catalog, request.model, predecessor, change.name);
     if (earlier && earlier->where.empty()) {
       SHEAF_TRY(CheckServedTable(catalog, request, change, *earlier));
     } else if (!request.allow_similar_names) {
@@ -151,13 +154,33 @@ Status CheckWhole(const DraftRecord& draft, const std::string& table, const Dige
                " equal to its input: their checksums differ. Did the input change while it was read?");
 }
 
+Status CheckSenderReadsModel(const Catalog& catalog, ByteSpan begin_draft, const ModelScope& scope) {
+  // The row-wise types came with the field `like`, and no model has this name.
+  static constexpr const char* kNotSent = "/";
+  struct Probe : BeginDraft {
+    Probe() { like = kNotSent; }
+  };
+  SHEAF_ASSIGN(const Probe request, Decode<Probe>(begin_draft));
+  const VersionRecord* current = catalog.Current(request.model);
+  const auto is_rowwise = [](const TableEntry& table) { return IsRowwise(table.shape.type); };
+  if (request.like != kNotSent || current == nullptr || !scope.Covers(request.model) ||
+      std::ranges::none_of(current->manifest.tables, is_rowwise))
+    return {};
+  return Error(Code::kPermissionDenied, "model ", request.model,
+               " has a table with quantised rows, which this publisher's release does not know: upgrade it");
+}
+
 Status CheckWriterNamesAttempt(const Catalog& catalog, const GetDraft& request) {
   const DraftRef& ref = request.draft;
-  const auto has_key = [&](const DraftRecord& draft) { return draft.key == ref.key && draft.model == ref.model; };
-  if (!request.opens_part || !ref.id.empty() || !HasCancel(catalog, ref) || std::ranges::none_of(catalog.drafts, has_key))
+  const auto has_key = [&](const DraftRecord& draft) {
+    return draft.key == ref.key && draft.model == ref.model;
+  };
+  if (!request.opens_part || !ref.id.empty() || !HasCancel(catalog, ref) ||
+      std::ranges::none_of(catalog.drafts, has_key))
     return {};
   return Error(Code::kConflict, "an earlier draft with the key \"", ref.key,
-               "\" was cancelled, and this writer may be one of its own: pass --attempt with what `sheaf draft begin` printed, "
+               "\" was cancelled, and this writer may be one of its own: pass --attempt with what `sheaf "
+               "draft begin` printed, "
                "or in a program call Begin or Join first");
 }
 
@@ -179,8 +202,7 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contes
   for (const std::string& name : request.numbered) {
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) return Error(Code::kUnknownTable, "the draft does not write table ", name);
-    if (const auto earlier =
-            FindEarlierTable(catalog, draft.model, draft.terms.predecessor, name))
+    if (const auto earlier = FindEarlierTable(catalog, draft.model, draft.terms.predecessor, name))
       SHEAF_TRY(CheckNumbering(*earlier,
                                draft.terms.wholes.contains(name) ? ChangeKind::kReplace : table->change,
                                draft.terms.allow_numbering));

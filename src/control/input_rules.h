@@ -22,6 +22,9 @@ void PatchWherePossible(const Catalog& catalog, DraftRecord& draft);
 // Fails if a diff patched the table, and `digest` is not that of its whole input.
 Status CheckWhole(const DraftRecord& draft, const std::string& table, const Digest& digest);
 
+// Refuses an encoded BeginDraft whose sender would call the answer malformed, and leave its draft open.
+Status CheckSenderReadsModel(const Catalog& catalog, ByteSpan begin_draft, const ModelScope& scope);
+
 // Once a key has been cancelled, it alone does not tell the rerun's writers from the cancelled job's.
 Status CheckWriterNamesAttempt(const Catalog& catalog, const GetDraft& request);
 

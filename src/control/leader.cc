@@ -9,6 +9,7 @@
 #include "control/health.h"
 #include "control/heartbeats.h"
 #include "control/history.h"
+#include "control/input_rules.h"
 #include "control/levels.h"
 #include "control/membership.h"
 #include "control/models.h"
@@ -138,6 +139,8 @@ class Leader::Impl {
         type != kGetStatus && type != kCheckStop && type != kRecover && type != kGetHistory && type != kInit;
     if (!state_.HasPicture() || (needs_proof && (!state_.MayEdit() || state_.AwaitsInit())))
       return Refuse(type, payload, reply);
+    if (type == kBeginDraft || type == kBeginRebalance)
+      SHEAF_TRY(CheckSenderReadsModel(term_.catalog, payload, state_.scope));
     switch (type) {
       case kBeginDraft:
         return With(payload, drafts_, &DraftCalls::OnBeginDraft, reply);

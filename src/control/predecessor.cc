@@ -40,7 +40,8 @@ std::string NewestRelative(const Catalog& catalog, const std::string& model, con
 
 // A model that is published table by table keeps the one that it first took after, while that exists.
 std::string DefaultPredecessor(const Catalog& catalog, const std::string& model, const ModelScope& scope) {
-  const std::optional<uint32_t> recorded = catalog.HasModel(model) ? catalog.Model(model).predecessor : std::nullopt;
+  const std::optional<uint32_t> recorded =
+      catalog.HasModel(model) ? catalog.Model(model).predecessor : std::nullopt;
   for (const VersionRecord& version : catalog.versions) {
     const std::string& other = version.manifest.model;
     if (other != model && catalog.Model(other).serial == recorded && scope.Covers(other)) return other;

@@ -9,9 +9,10 @@
 
 namespace sheaf {
 
-// For a publish that adds a table to its model: `request.like`, or else the one that the model took after, or else the newest model in `scope` whose
-// name differs only in digits. Empty if there is none, if no table is added, or until the cluster is
-// upgraded. Fails if `like` is outside the scope, or is needed and cannot be used.
+// For a publish that adds a table to its model: `request.like`, or else the one that the model took after, or
+// else the newest model in `scope` whose name differs only in digits. Empty if there is none, if no table is
+// added, or until the cluster is upgraded. Fails if `like` is outside the scope, or is needed and cannot be
+// used.
 Result<std::string> ChoosePredecessor(const Term& term, const BeginDraft& request, const ModelScope& scope);
 
 // The version that a successor inherits from: the model's current one, or else its newest held one. Null if

@@ -203,7 +203,8 @@ ArrayRole RoleOfFile(const fs::path& file) {
 Status CheckAgree(const HeaderNote& one, const HeaderNote& other) {
   if (one.value == other.value) return {};
   return Error(Code::kInvalidArgument, one.file, " and ", other.file, " differ in the note '", one.key,
-               "', so they may be of different saves. If they are of one, give ", SkipFlag(NameToSkipNote(one.key)));
+               "', so they may be of different saves. If they are of one, give ",
+               SkipFlag(NameToSkipNote(one.key)));
 }
 
 }  // namespace

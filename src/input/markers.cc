@@ -45,18 +45,22 @@ const fs::path* FindLaterFile(int64_t marked_ns, const Stamps& files) {
 
 // IDs and indexes often stay the same from save to save.
 bool MayOutlastSaves(const fs::path& file) {
-  return DescribesFiles(file) || file.filename() == "key" || ParsePartName(file.stem().string()).stem == "ids";
+  return DescribesFiles(file) || file.filename() == "key" ||
+         ParsePartName(file.stem().string()).stem == "ids";
 }
 
 // Its folder, if that is named like "day=1".
 fs::path PartitionOf(const fs::path& file) {
-  return file.parent_path().filename().native().find('=') == std::string::npos ? fs::path() : file.parent_path();
+  return file.parent_path().filename().native().find('=') == std::string::npos ? fs::path()
+                                                                               : file.parent_path();
 }
 
 // A copy that took the marker first, and died, leaves files of the save before. Returns a file from before
 // a long pause. A whole table's partitions are added one by one.
 const fs::path* FindEarlierFile(const Stamps& files, bool across_partitions = false) {
-  const auto partition_of = [&](const fs::path& file) { return across_partitions ? fs::path() : PartitionOf(file); };
+  const auto partition_of = [&](const fs::path& file) {
+    return across_partitions ? fs::path() : PartitionOf(file);
+  };
   std::map<fs::path, std::set<int64_t>> partitions;
   for (const auto& [path, stamp] : files) {
     if (!DescribesFiles(path)) partitions[partition_of(path)].insert(stamp.modified_ns);
@@ -107,7 +111,8 @@ struct Times {
 // There are none if a list vouches for them all. Checksums of single files would not do, since a later run
 // writes its own.
 Times TimesOf(const Stamps& files, const RecordedSums& sums) {
-  if (std::ranges::any_of(sums.lists, [&](const auto& list) { return HasAll(list.second, files); })) return {};
+  if (std::ranges::any_of(sums.lists, [&](const auto& list) { return HasAll(list.second, files); }))
+    return {};
   Times times{.files = files};
   for (const auto& [folder, seal] : sums.seals) {
     if (!HasAll(seal.files, files)) continue;
@@ -153,9 +158,10 @@ std::string WrittenAfter(const fs::path& file, const fs::path& marker) {
 constexpr std::string_view kSealAsIs = "seal it with --as-is";
 
 Status RefuseUnder(const fs::path& marker, const Times& times, std::string_view doubt) {
-  const std::string unsealed = Cat("touch ", marker.filename(), ", copy the writer's SHA256SUMS along with it");
-  return Error(Code::kInvalidArgument, doubt, ". If the folder is whole, ", times.seal == nullptr ? unsealed : kSealAsIs,
-               ", or give ", SkipFlag(NameToSkip(marker)));
+  const std::string unsealed =
+      Cat("touch ", marker.filename(), ", copy the writer's SHA256SUMS along with it");
+  return Error(Code::kInvalidArgument, doubt, ". If the folder is whole, ",
+               times.seal == nullptr ? unsealed : kSealAsIs, ", or give ", SkipFlag(NameToSkip(marker)));
 }
 
 Status CheckMarker(const fs::path& marker, const Stamps& all, const RecordedSums& sums) {
@@ -196,7 +202,10 @@ Status CheckNoneIsEarlier(Stamps files, const RecordedSums& sums, const std::set
   return Error(
       Code::kInvalidArgument, *earlier, " was written long before other files of its ",
       is_delta ? "delta" : "table", ", so it may be of an earlier save. If the folder is whole, ",
-      times.seal != nullptr ? Cat(kSealAsIs, ", or ") : is_delta ? "" : "create a file _SUCCESS there, or ", "give ",
+      times.seal != nullptr ? Cat(kSealAsIs, ", or ")
+      : is_delta            ? ""
+                            : "create a file _SUCCESS there, or ",
+      "give ",
       FindEarlierFile(others, is_delta) == nullptr ? SkipFlag(NameToSkipTime(*earlier)) : "--skip '*:time'");
 }
 
@@ -259,7 +268,8 @@ Status CheckDeltaHasNoLeftovers(const std::vector<Stamps>& tables, const Recorde
                                 const std::set<std::string>& skip) {
   Stamps all;
   for (const Stamps& files : tables) all.insert(files.begin(), files.end());
-  if (TimesOf(all, sums).seal == nullptr) return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
+  if (TimesOf(all, sums).seal == nullptr)
+    return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
   // A table that was left from the job's previous delta was in its previous seal: see CheckNoneWasKept.
   for (const Stamps& files : tables) SHEAF_TRY(CheckNoneIsEarlier(files, sums, skip, /*is_delta=*/true));
   return {};
@@ -281,9 +291,11 @@ Status CheckNoneWasKept(const std::vector<Stamps>& tables, const RecordedSums& s
     for (const auto& [file, stamp] : files) {
       if (!kept.contains(file) || MayOutlastSaves(file) || NamesRecord(skip, NameToSkipTime(file))) continue;
       if (!is_delta && !rewritten.contains(PartitionOf(file))) continue;
-      return Error(Code::kInvalidArgument, file,
-                   " was in the folder's previous seal, and other files were rewritten since, so it may be left "
-                   "from an earlier save. If the folder is whole, ", kSealAsIs, ", or give --skip '*:time'");
+      return Error(
+          Code::kInvalidArgument, file,
+          " was in the folder's previous seal, and other files were rewritten since, so it may be left "
+          "from an earlier save. If the folder is whole, ",
+          kSealAsIs, ", or give --skip '*:time'");
     }
   }
   return {};

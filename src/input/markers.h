@@ -17,8 +17,8 @@ namespace sheaf {
 
 // Fails if one of `files` may be of another run than a _SUCCESS or the like in one of `folders` above it, or
 // than the .metadata, _metadata or index among `files`. Sealed files are judged by the times in their seal.
-// A marker is left out if another list in `sums` has all its files, or if a pattern in `skip` matches its name or, for the others, which must still be read,
-// "NAME:time".
+// A marker is left out if another list in `sums` has all its files, or if a pattern in `skip` matches its
+// name or, for the others, which must still be read, "NAME:time".
 Status CheckMarkersAreLast(const std::vector<std::filesystem::path>& files,
                            const std::vector<std::filesystem::path>& folders, const RecordedSums& sums,
                            const std::set<std::string>& skip);
@@ -34,8 +34,8 @@ Status CheckUnmarkedTables(const std::vector<std::map<std::filesystem::path, Fil
 Status CheckDeltaHasNoLeftovers(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
                                 const RecordedSums& sums, const std::set<std::string>& skip);
 
-// Fails if a seal notes a file as kept from the save before, in a delta or beside rewritten files of its table,
-// unless a pattern in `skip` matches its "NAME:time".
+// Fails if a seal notes a file as kept from the save before, in a delta or beside rewritten files of its
+// table, unless a pattern in `skip` matches its "NAME:time".
 Status CheckNoneWasKept(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
                         const RecordedSums& sums, const std::set<std::string>& skip, bool is_delta);
 

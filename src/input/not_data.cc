@@ -26,7 +26,8 @@ constexpr size_t kLongList = 64;
 
 bool IsMarker(const fs::path& file) {
   return SaysFinished(file) || ChoosesParts(file) ||
-         NameMatches(file, {"*.done", "_common_metadata", "*_$folder$", ".DS_Store", "._*", "Thumbs.db", ".git*", ".keep"});
+         NameMatches(file, {"*.done", "_common_metadata", "*_$folder$", ".DS_Store", "._*", "Thumbs.db",
+                            ".git*", ".keep"});
 }
 
 bool IsForPeople(const fs::path& file) {
@@ -151,7 +152,9 @@ bool SaysFinished(const fs::path& file) {
   return NameMatches(file, {"_SUCCESS", "SUCCESS", "_DONE", "DONE"});
 }
 
-bool ChoosesParts(const fs::path& file) { return NameMatches(file, {"_started_*", "_committed_*", "_metadata"}); }
+bool ChoosesParts(const fs::path& file) {
+  return NameMatches(file, {"_started_*", "_committed_*", "_metadata"});
+}
 
 bool CannotBeData(const fs::path& entry, bool is_folder) {
   if (is_folder)

@@ -124,7 +124,8 @@ Result<std::optional<TableShape>> RowwiseShape(const ArrayFile& vectors,
   if (vectors.scaling) return named(ShapeOfCodes(vectors, type));
   if (!HoldsBytes(vectors.layout) || type == ElementType::kUint8) return std::optional<TableShape>();
   // TorchRec saves any table of a quantised collection as bytes, even one of floats.
-  if (!vectors.stated_type && MatchesAny({"*embedding_bags.*.weight", "*embeddings.*.weight"}, vectors.tensor)) {
+  if (!vectors.stated_type &&
+      MatchesAny({"*embedding_bags.*.weight", "*embeddings.*.weight"}, vectors.tensor)) {
     return Error(Code::kInvalidArgument, vectors.Name(), " ", kFusedByFbgemm,
                  ". Save floats as floats. To publish plain bytes, give --dtype TABLE=uint8");
   }

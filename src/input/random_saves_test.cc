@@ -134,7 +134,8 @@ TEST_P(RandomSavesTest, SealingHidesNothingThatShowsABrokenSave) {
     fs::remove(Path(name));
   }
   const Status unsealed = Read().status();
-  EXPECT_EQ(Seal() && Read().ok(), unsealed.ok()) << name << ": " << unsealed.message() << "; " << Read().status().message();
+  EXPECT_EQ(Seal() && Read().ok(), unsealed.ok())
+      << name << ": " << unsealed.message() << "; " << Read().status().message();
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSavesTest, ::testing::Range(0U, 60U));

@@ -307,7 +307,8 @@ class SumChecker {
   }
 
   // A file that is not read stands in for a longer name, which is `lost`, only if it has that one's bytes.
-  Status CheckFound(const fs::path& record, const fs::path& file, const SumsLine& entry, const std::optional<fs::path>& lost) {
+  Status CheckFound(const fs::path& record, const fs::path& file, const SumsLine& entry,
+                    const std::optional<fs::path>& lost) {
     if (!lost || files_.contains(RealPath(file))) return CheckDigest(record, file, entry);
     if (Status missing = CheckNotLost(record, *lost, skip_); !missing.ok())
       AddClaim(file, {record, file, entry.digest, std::move(missing)});
@@ -339,7 +340,8 @@ class SumChecker {
     for (const auto& [real, names] : files_) {
       const fs::path& file = names[0];
       if (result_.matched.contains(file) || DescribesFiles(file) || ChoosesParts(file)) continue;
-      if (!is_inside(real) && !is_inside(RealPath(NormalPath(file).parent_path()) / file.filename())) continue;
+      if (!is_inside(real) && !is_inside(RealPath(NormalPath(file).parent_path()) / file.filename()))
+        continue;
       return Error(
           Code::kInvalidArgument, record, " does not list ", file,
           ", so it may be cut short, or that file may be of another run. If it is meant to list only "

@@ -23,12 +23,13 @@ struct RecordedSums {
   std::set<std::filesystem::path>
       records;  // The files of checksums that were used, as NormalPath gives them.
   std::set<std::filesystem::path> matched;  // The files that have a checksum, as the caller named them.
-  // For each list but a seal, its files, as NormalPath gives them. A checksum that is named after its file is no list.
+  // For each list but a seal, its files, as NormalPath gives them. A checksum that is named after its file is
+  // no list.
   std::map<std::filesystem::path, std::set<std::filesystem::path>> lists;
   std::map<std::filesystem::path, Seal> seals;  // As Seals::binding.
-  bool is_partial = false;                // The caller said that one of those lists leaves files out.
-  bool of_export = false;                 // One of those lists is an export's.
-  std::vector<std::string> notices;       // About places that are closed to the caller.
+  bool is_partial = false;                      // The caller said that one of those lists leaves files out.
+  bool of_export = false;                       // One of those lists is an export's.
+  std::vector<std::string> notices;             // About places that are closed to the caller.
 };
 
 // `files` are those that will be read, and `folders` those that are part of the input. Checksums are looked

@@ -31,7 +31,8 @@ class Sealer {
 
   Result<Sealed> Run(const std::function<bool()>& interrupted) {
     SHEAF_TRY(AddFolder(top_));
-    if (watch_.files().empty() && std::ranges::none_of(files_, SaysFinished)) return Error(Code::kInvalidArgument, top_, " holds nothing to seal");
+    if (watch_.files().empty() && std::ranges::none_of(files_, SaysFinished))
+      return Error(Code::kInvalidArgument, top_, " holds nothing to seal");
     SHEAF_TRY(watch_.Check());
     std::vector<SealedFile> sealed(files_.size());
     std::atomic<uint64_t> bytes = 0;
@@ -77,9 +78,12 @@ class Sealer {
     for (const auto& [name, before] : earlier->files) {
       if (const auto now = list_.files.find(name); now != list_.files.end()) {
         const int64_t modified_ns = now->second.times.value_or(FileStamp()).modified_ns;
-        const bool is_untouched = before.times ? modified_ns == before.times->modified_ns : modified_ns <= *listed_ns;
-        now->second.kept = (is_next_save || before.kept) && is_untouched && now->second.digest == before.digest;
-      } else if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {}); !lost.ok() && !has_news) {
+        const bool is_untouched =
+            before.times ? modified_ns == before.times->modified_ns : modified_ns <= *listed_ns;
+        now->second.kept =
+            (is_next_save || before.kept) && is_untouched && now->second.digest == before.digest;
+      } else if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {});
+                 !lost.ok() && !has_news) {
         return Error(lost.code(), lost.message(), ". If it was removed on purpose, seal with --as-is");
       }
     }

@@ -24,7 +24,8 @@ struct Sealed {
 // A seal hides nothing that would have stopped a publish. So it also fails for a file with holes, or if the
 // folder has only lost files since its earlier list, and it records the files' times for a publish to judge.
 // With `as_is` the caller vouches for all that.
-Result<Sealed> SealFolder(const std::filesystem::path& folder, const std::function<bool()>& interrupted = {}, bool as_is = false);
+Result<Sealed> SealFolder(const std::filesystem::path& folder, const std::function<bool()>& interrupted = {},
+                          bool as_is = false);
 
 // Writes and syncs the folder's list. `title` is empty, or lines of comment.
 Status WriteSums(const std::filesystem::path& folder, const SumsFile& sums, std::string_view title = {});

@@ -38,10 +38,11 @@ class NameChecker {
       SHEAF_ASSIGN(const Names names, Enter(NormalPath(file), /*is_folder=*/false));
       for (const auto& [sealed, name] : names) {
         if (may_leave_out_ || lists_.at(sealed)->files.contains(name)) continue;
-        return Error(Code::kInvalidArgument, sealed / kSumsFile, " does not list ", file,
-                     ", so that came after the seal, and may be unfinished or of another save. If it belongs, "
-                     "seal the folder again, or give ",
-                     SkipFlag(NameToSkipRest(kSumsFile)));
+        return Error(
+            Code::kInvalidArgument, sealed / kSumsFile, " does not list ", file,
+            ", so that came after the seal, and may be unfinished or of another save. If it belongs, "
+            "seal the folder again, or give ",
+            SkipFlag(NameToSkipRest(kSumsFile)));
       }
     }
     return std::move(result_);
@@ -67,7 +68,8 @@ class NameChecker {
     const fs::path parent = entry.parent_path();
     Names names = real == entry ? Names() : NamesOf(real);
     if (real == entry && LoadSeal(real)) names[real] = "";
-    if (parent != entry && IsInS3(parent) == IsInS3(entry)) names.merge(Below(NamesOf(parent), entry.filename()));
+    if (parent != entry && IsInS3(parent) == IsInS3(entry))
+      names.merge(Below(NamesOf(parent), entry.filename()));
     return names_[entry] = std::move(names);
   }
 
@@ -115,17 +117,20 @@ class NameChecker {
     const SumsFile& list = *lists_.at(sealed);
     if (const auto listed = list.files.find(name); listed != list.files.end())
       result_.binding[sealed].files[file] = listed->second;
-    return is_alone ? Bind(sealed, name.parent_path(), sealed / name.parent_path(), /*at_any_depth=*/false) : Status();
+    return is_alone ? Bind(sealed, name.parent_path(), sealed / name.parent_path(), /*at_any_depth=*/false)
+                    : Status();
   }
 
   Status Bind(const fs::path& sealed, const fs::path& name, const fs::path& folder, bool at_any_depth) {
     const auto& files = lists_.at(sealed)->files;
     const std::string prefix = PrefixOf(name);
-    for (auto each = files.lower_bound(prefix); each != files.end() && each->first.starts_with(prefix); ++each) {
+    for (auto each = files.lower_bound(prefix); each != files.end() && each->first.starts_with(prefix);
+         ++each) {
       const fs::path rest = each->first.substr(prefix.size());
       if (rest.has_parent_path() && !at_any_depth) continue;
       result_.binding[sealed].files[folder / rest] = each->second;
-      if (std::ranges::none_of(rest.parent_path(), [&](const fs::path& step) { return MatchesAny(skip_, step); }))
+      if (std::ranges::none_of(rest.parent_path(),
+                               [&](const fs::path& step) { return MatchesAny(skip_, step); }))
         SHEAF_TRY(CheckNotLost(sealed / kSumsFile, folder / rest, skip_));
     }
     return {};
@@ -153,7 +158,8 @@ bool HasSeal(const fs::path& folder, const std::set<std::string>& skip) {
   for (fs::path above : std::set{NormalPath(folder), RealPath(folder)}) {
     for (bool goes_on = true; goes_on; above = above.parent_path()) {
       if (const Result<SumsFile> list = ReadSumsFile(above); list.ok() && list->is_seal) return true;
-      goes_on = IsInS3(folder) ? above == NormalPath(folder) && IsInS3(above.parent_path()) : above.has_relative_path();
+      goes_on = IsInS3(folder) ? above == NormalPath(folder) && IsInS3(above.parent_path())
+                               : above.has_relative_path();
     }
   }
   return false;

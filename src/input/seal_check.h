@@ -16,13 +16,14 @@ namespace sheaf {
 // What one seal says of the input. Paths are the caller's, as NormalPath gives them.
 struct Seal {
   std::map<std::filesystem::path, SealedFile> files;  // Whether or not they are read.
-  // The outermost files and folders of the input that it covers, and whether it lies above each, and not in it.
+  // The outermost files and folders of the input that it covers, and whether it lies above each, and not in
+  // it.
   std::map<std::filesystem::path, bool> tops;
 };
 
 struct Seals {
   std::map<std::filesystem::path, Seal> binding;  // By the real path of each list's folder.
-  std::set<std::filesystem::path> seen;           // Those folders, and any whose seal is about something else.
+  std::set<std::filesystem::path> seen;  // Those folders, and any whose seal is about something else.
 };
 
 // `files` are those that will be read, and `folders` those that are part of the input. Fails if a seal is cut
@@ -32,13 +33,15 @@ struct Seals {
 // only the lists in `found` are read, since looking further would list every prefix up to the bucket.
 Result<Seals> CheckSealedNames(const std::vector<std::filesystem::path>& files,
                                const std::vector<std::filesystem::path>& folders,
-                               const std::set<std::filesystem::path>& found, const std::set<std::string>& skip);
+                               const std::set<std::filesystem::path>& found,
+                               const std::set<std::string>& skip);
 
 // Whether the folder lies under a seal, none of whose checks is skipped. Only that shows that a save has
 // ended: any other list may be one that each rank adds to.
 bool HasSeal(const std::filesystem::path& folder, const std::set<std::string>& skip);
 
-// Fails if `file`, which the list or checksum `record` names, is gone, and could have changed what is published.
+// Fails if `file`, which the list or checksum `record` names, is gone, and could have changed what is
+// published.
 Status CheckNotLost(const std::filesystem::path& record, const std::filesystem::path& file,
                     const std::set<std::string>& skip);
 

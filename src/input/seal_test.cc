@@ -31,7 +31,9 @@ class SealTest : public ::testing::Test {
   }
 
   std::string SealAsIs() const { return SealFolder(Path(""), {}, /*as_is=*/true).status().message(); }
-  void MakeOld(const std::string& name) const { fs::last_write_time(Path(name), fs::last_write_time(Path(name)) - std::chrono::hours(1)); }
+  void MakeOld(const std::string& name) const {
+    fs::last_write_time(Path(name), fs::last_write_time(Path(name)) - std::chrono::hours(1));
+  }
   // As most copies do, it gives all files one time.
   void LoseTimes() const {
     const auto now = fs::file_time_type::clock::now();
@@ -241,7 +243,9 @@ TEST_F(SealTest, RefusesALaterPartThatIsALinkOrHasItsOwnSeal) {
 
 TEST_F(SealTest, SaysHowMuchOfTheSaveItSpeaksFor) {
   out_.Put("c/part-0-of-1/vectors.npy", PairsNpy("ab"));
-  for (const auto& [folder, reach] : {std::pair("c/part-0-of-1", ListReach::kParts), {"c", ListReach::kTablesSeal}, {"", ListReach::kSavesSeal}}) {
+  for (const auto& [folder, reach] : {std::pair("c/part-0-of-1", ListReach::kParts),
+                                      {"c", ListReach::kTablesSeal},
+                                      {"", ListReach::kSavesSeal}}) {
     ASSERT_EQ(Seal(folder), "");
     for (const char* path : {"", "c"})
       EXPECT_EQ(ScanVersionFolder(Path(path), {.only = {"c"}})->tables[0].files->reach, reach) << folder;

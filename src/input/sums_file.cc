@@ -56,7 +56,8 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
       std::istringstream(line.substr(kSumsCount.size())) >> list.counted;
     } else if (line.starts_with(kTimes)) {
       FileStamp& times = noted[NameIn(line)].times.emplace();
-      std::istringstream(line.substr(kTimes.size())) >> times.modified_ns >> times.created_ns >> times.changed_ns;
+      std::istringstream(line.substr(kTimes.size())) >> times.modified_ns >> times.created_ns >>
+          times.changed_ns;
     } else if (line.starts_with(kKept)) {
       noted[NameIn(line)].kept = true;
     } else if (line.starts_with(kEmptyFolder)) {
@@ -81,7 +82,8 @@ std::string SumsText(const SumsFile& list, std::string_view title) {
   for (const std::string& name : list.empty_folders) text += Cat(kEmptyFolder, "./", name, "\n");
   for (const auto& [name, file] : list.files) {
     if (const std::optional<FileStamp>& times = file.times)
-      text += Cat(kTimes, times->modified_ns, " ", times->created_ns, " ", times->changed_ns, " ./", name, "\n");
+      text +=
+          Cat(kTimes, times->modified_ns, " ", times->created_ns, " ", times->changed_ns, " ./", name, "\n");
     if (file.kept) text += Cat(kKept, "./", name, "\n");
   }
   for (const auto& [name, file] : list.files) text += Cat(file.digest, "  ./", name, "\n");

@@ -264,7 +264,10 @@ class PartFinder {
       // Skipping them would number the rows instead.
       if (const std::string way_on = part.ids ? part.ids->tensor + ":name" : "";
           part.ids && !fits(*part.ids) && !NamesRecord(bystanders_.patterns(), way_on)) {
-        return NamedForAnother(*part.ids, Cat("If these are its IDs, name the tensor 'ids', or give ", SkipFlag(way_on), ". If not, remove it"));
+        return NamedForAnother(
+            *part.ids,
+            Cat("Remove it or, if these are its IDs, name the tensor 'ids'. To use them as they are, give ",
+                SkipFlag(way_on)));
       }
       if (part.deleted && !fits(*part.deleted)) {
         return NamedForAnother(

@@ -33,7 +33,8 @@ bool IsBare(const ArrayFile& one) {
 
 // The files whose tensors are named only for what they are, with no table's name. The files of a distributed
 // or indexed checkpoint are named by its writer.
-std::set<fs::path> FilesOfOneUnnamedTable(const std::vector<ArrayFile>& arrays, const IsChosenName& is_chosen) {
+std::set<fs::path> FilesOfOneUnnamedTable(const std::vector<ArrayFile>& arrays,
+                                          const IsChosenName& is_chosen) {
   std::set<fs::path> files;
   for (const ArrayFile& one : arrays) {
     const bool keeps_name = one.pieces || one.indexed || (is_chosen && is_chosen(one.tensor));
@@ -106,10 +107,13 @@ Status CheckNamesAreClear(std::span<const Tensor> tensors) {
   for (const Tensor& tensor : tensors) {
     const std::string& own = tensor.array.tensor;
     if (!tensor.named_after_file || own != "embeddings" || tensor.name.table == own) continue;
-    const auto is_its_list = [&](const Tensor& other) { return other.name.table == tensor.name.table && IsBareList(other.array); };
+    const auto is_its_list = [&](const Tensor& other) {
+      return other.name.table == tensor.name.table && IsBareList(other.array);
+    };
     if (std::ranges::any_of(tensors, is_its_list)) continue;
-    return Error(Code::kInvalidArgument, tensor.array.Name(), " has no IDs beside it, and could be the table '",
-                 tensor.name.table, "' or the table '", own, "'; choose with --table");
+    return Error(Code::kInvalidArgument, tensor.array.Name(),
+                 " has no IDs beside it, and could be the table '", tensor.name.table, "' or the table '",
+                 own, "'; choose with --table");
   }
   return {};
 }

@@ -52,7 +52,8 @@ class TableFinder {
     SHEAF_ASSIGN(Checkpoint checkpoint, ReadCheckpoint(files, options_.skip, watch_));
     SHEAF_TRY(bystanders_.AddNotes(checkpoint.notes));
     std::erase_if(checkpoint.arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
-    const std::vector<Tensor> tensors = NameTensors(checkpoint.arrays, [this](const std::string& name) { return AnswersToChoice(name); });
+    const std::vector<Tensor> tensors =
+        NameTensors(checkpoint.arrays, [this](const std::string& name) { return AnswersToChoice(name); });
     if (options_.only.empty()) SHEAF_TRY(CheckNamesAreClear(tensors));
     SHEAF_TRY(CheckNoneIsUnreadable(tensors));
     std::set<std::string> found = TablesAmong(tensors);
@@ -129,9 +130,10 @@ class TableFinder {
         return IsTablesOwnFile(file) && !(is_folder_ && MatchesAny(options_.skip, file.filename()));
       };
       return std::ranges::any_of(listing_.files, counts) &&
-             std::ranges::none_of(listing_.files,
-                                  [](const fs::path& file) {
-   return file.extension() == ".safetensors" && !RoleNamed(ParsePartName(file.stem().string()).stem); });
+             std::ranges::none_of(listing_.files, [](const fs::path& file) {
+               return file.extension() == ".safetensors" &&
+                      !RoleNamed(ParsePartName(file.stem().string()).stem);
+             });
     }
     // Files of named tensors in the folders of ranks could be of any table, and folders "0" and "1" two
     // tables.
@@ -262,7 +264,7 @@ Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, co
 // declaration for all tables is meant for those that need it, so one table that agrees is enough.
 template <typename T>
 const InputTable* FindContradiction(const std::vector<InputTable>& tables, const PerTable<T>& declared,
-                                    T TableShape::* actual) {
+                                    T TableShape::*actual) {
   const InputTable* differs_from_all = nullptr;
   bool agrees_with_all = false;
   for (const InputTable& table : tables) {
@@ -332,8 +334,8 @@ Status CheckNoneIsRetyped(const PartsByTable& found, const FolderOptions& option
   return {};
 }
 
-// Nothing tells packed rows from plain bytes, or 8 bits from 4, so a row-wise type for all tables covers only a
-// lone one.
+// Nothing tells packed rows from plain bytes, or 8 bits from 4, so a row-wise type for all tables covers only
+// a lone one.
 Status CheckPackedRowsAreNamed(const PartsByTable& found, const PerTable<ElementType>& types) {
   if (!types.all || !IsRowwise(*types.all)) return {};
   std::set<std::string> sources;
@@ -347,9 +349,12 @@ Status CheckPackedRowsAreNamed(const PartsByTable& found, const PerTable<Element
   }
   for (const auto& [name, vectors] : untyped) {
     if (sources.size() == 1 && !vectors->exported) continue;
-    return Error(Code::kInvalidArgument, vectors->Name(),
-                 vectors->exported ? " was exported as plain uint8" : " is one of several tables of uint8, which may be plain bytes or packed in different ways",
-                 "; name each table that has packed rows, as in --dtype ", name, "=", ElementTypeName(*types.all));
+    return Error(
+        Code::kInvalidArgument, vectors->Name(),
+        vectors->exported
+            ? " was exported as plain uint8"
+            : " is one of several tables of uint8, which may be plain bytes or packed in different ways",
+        "; name each table that has packed rows, as in --dtype ", name, "=", ElementTypeName(*types.all));
   }
   return {};
 }
@@ -450,7 +455,9 @@ Status CheckExportsHaveIds(const PartsByTable& found, const std::set<std::string
   for (const auto& [name, table] : found) {
     const PartFiles& part = table.parts.front();
     if (!part.vectors || !part.vectors->exported || part.ids || MatchesAny(skip, "ids.npy")) continue;
-    return Error(Code::kInvalidArgument, part.vectors->Name(), " is of an export, whose ids.npy is missing. To number its rows, give ", SkipFlag("ids.npy"));
+    return Error(Code::kInvalidArgument, part.vectors->Name(),
+                 " is of an export, whose ids.npy is missing. To number its rows, give ",
+                 SkipFlag("ids.npy"));
   }
   return {};
 }
@@ -458,7 +465,8 @@ Status CheckExportsHaveIds(const PartsByTable& found, const std::set<std::string
 // A trainer's tables may lie beside an export's. And a trainer may keep an export's IDs.
 bool IsExported(const FoundTable& table, const RecordedSums& sums) {
   return std::ranges::any_of(table.parts, [&](const PartFiles& part) {
-    return part.vectors && (part.vectors->exported || (sums.of_export && sums.matched.contains(part.vectors->path)));
+    return part.vectors &&
+           (part.vectors->exported || (sums.of_export && sums.matched.contains(part.vectors->path)));
   });
 }
 
@@ -468,7 +476,7 @@ TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::s
                      .path = path,
                      .home = table.folder.empty() ? path : table.folder,
                      .counted = !InputIsFile(path),
- .has_own_folder = !table.folder.empty()};
+                     .has_own_folder = !table.folder.empty()};
   ForEachArray(table, [&](const ArrayFile& array) {
     const fs::path below = NormalPath(array.path).lexically_relative(NormalPath(source.home));
     const bool is_indexed = (array.indexed || array.pieces) && !below.has_parent_path();

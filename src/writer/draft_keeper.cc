@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/out_of_memory.h"
 #include "net/resolver.h"
 
 namespace sheaf {
@@ -10,6 +11,7 @@ namespace {
 constexpr int kRemindersPerTimeout = 6;
 constexpr Duration kShortestPeriod = 100ms;
 constexpr Duration kLongestPeriod = 30s;
+constexpr Duration kSearchPeriod = 1s;
 
 }  // namespace
 
@@ -23,12 +25,37 @@ DraftKeeper::DraftKeeper(const Security& security, std::vector<std::string> cont
   loop_.Post([this] { loop_.After(period_, [this] { Remind(); }); });
 }
 
-// Telling every controller reaches the leader without having to find it. The writer hears of an ended draft
-// from the shard nodes, so the replies do not matter.
-void DraftKeeper::Remind() {
-  for (const std::string& controller : resolver_->FindServers(controllers_)) {
-    rpc_.Call(controller, kGetDraft, reminder_, period_, [](const Result<Bytes>&) {});
+std::string DraftKeeper::Locate(const NodeInfo& holder) {
+  const std::lock_guard lock(mutex_);
+  if (Now() >= next_search_) {
+    next_search_ = Now() + kSearchPeriod;
+    loop_.Post([this] { Ask(/*for_addresses=*/true); });
   }
+  const auto known = addresses_.find(holder.name);
+  return known == addresses_.end() ? holder.address : known->second;
+}
+
+void DraftKeeper::NoteAddresses(const Result<Bytes>& reply) {
+  const Result<DraftStatus> draft = reply.ok() ? Decode<DraftStatus>(*reply) : reply.status();
+  if (!draft.ok()) return;
+  const std::lock_guard lock(mutex_);
+  for (const std::vector<DraftTarget>& targets : draft->targets) {
+    for (const DraftTarget& target : targets) addresses_[target.node.name] = target.node.address;
+  }
+}
+
+// Telling every controller reaches the leader without having to find it. The writer hears of an ended draft
+// from the shard nodes.
+void DraftKeeper::Ask(bool for_addresses) {
+  for (const std::string& controller : resolver_->FindServers(controllers_)) {
+    rpc_.Call(controller, kGetDraft, reminder_, period_, [this, for_addresses](const Result<Bytes>& reply) {
+      if (for_addresses) std::ignore = RunsWithinMemory([&] { NoteAddresses(reply); });
+    });
+  }
+}
+
+void DraftKeeper::Remind() {
+  Ask(/*for_addresses=*/false);
   loop_.After(period_, [this] { Remind(); });
 }
 

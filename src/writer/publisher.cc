@@ -22,7 +22,9 @@ Status CheckOptions(const Input& input, const PublishOptions& options) {
 
 Result<DraftRef> ParseRef(const DraftInfo& draft) {
   const std::optional<Uid> id = Uid::Parse(draft.id);
-  if (!id || id->empty()) return Error(Code::kInvalidArgument, "the attempt \"", draft.id, "\" is not one that beginning a draft gave");
+  if (!id || id->empty())
+    return Error(Code::kInvalidArgument, "the attempt \"", draft.id,
+                 "\" is not one that beginning a draft gave");
   return DraftRef{.id = *id, .key = draft.key};
 }
 

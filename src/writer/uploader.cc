@@ -116,9 +116,19 @@ class Uploader::Shard : public ShardUpload::Host {
     return !is_short_;
   }
 
+  // A node that restarts may get another address.
+  void Follow(size_t holder) {
+    const std::string address = owner_.locate_(holders_[holder]);
+    if (std::exchange(holders_[holder].address, address) == address) return;
+    const std::pair<const ShardUpload*, size_t> own(&upload_, holder);
+    std::erase_if(sender_.holders, [&](const auto& entry) { return entry.second == own; });
+    sender_.holders.emplace(address, own);
+  }
+
   void Send(size_t holder, uint64_t index, const UploadMessage& message) override {
     sender_.rows.Call(holders_[holder].address, message.type, message.payload, kWriteTimeout,
                       [this, holder, index](const Result<Bytes>& reply) {
+                        if (!reply.ok()) Follow(holder);
                         upload_.OnReply(holder, index, reply.status());
                       });
   }
@@ -155,8 +165,8 @@ class Uploader::Shard : public ShardUpload::Host {
 
 Uploader::Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
                    std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy,
-                   const std::shared_ptr<PathMemory>& paths, Poll poll)
-    : poll_(std::move(poll)), unfinished_shards_(holders.size()) {
+                   const std::shared_ptr<PathMemory>& paths, Poll poll, Locate locate)
+    : poll_(std::move(poll)), locate_(std::move(locate)), unfinished_shards_(holders.size()) {
   const size_t senders = std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
   for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(*this, security, paths));
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {

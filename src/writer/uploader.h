@@ -25,11 +25,13 @@ class Uploader {
  public:
   // Runs on the caller's thread, several times a second during Send and Finish. A failure ends the call.
   using Poll = std::function<Status()>;
+  // Gives the present address of a holder after a call to it has failed. It runs on the uploader's threads.
+  using Locate = std::function<std::string(const NodeInfo&)>;
 
   // `holders` has at least one node for each shard.
   Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
            std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy,
-           const std::shared_ptr<PathMemory>& paths, Poll poll);
+           const std::shared_ptr<PathMemory>& paths, Poll poll, Locate locate = &NodeInfo::address);
   Uploader(const Uploader&) = delete;
   Uploader& operator=(const Uploader&) = delete;
   // Drops whatever is still unsent.
@@ -56,6 +58,7 @@ class Uploader {
   Status Await(const std::function<bool()>& ready);
 
   Poll poll_;
+  const Locate locate_;
   Time next_poll_;
   std::mutex mutex_;
   std::condition_variable changed_;

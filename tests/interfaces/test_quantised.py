@@ -85,10 +85,11 @@ def test_rows_values_and_pools_have_pytorchs_bits(
     cluster: Cluster, table: str, kind: Kind, path: Any
 ) -> None:
     tables = {f"{table}{dim}": kind.packed(dim) for dim in (2, 16, 32, 100, 128, 510)}
-    sheaf.publish(cluster, tables, dtype=kind.name)
+    types = dict.fromkeys(tables, kind.name)
+    sheaf.publish(cluster, tables, dtype=types)
     weights = floats(len(IDS))
     with (
-        InMemoryClient(tables, dtype=kind.name)
+        InMemoryClient(tables, dtype=types)
         if path == "memory"
         else sheaf.Client(cluster, path=path) as client
     ):

@@ -383,9 +383,13 @@ PUBLISHED = {
         for ids, vectors in (
             ("module.ids", "module.emb.weight"),
             ("_orig_mod.ids", "_orig_mod.TABLE.weight"),
-            ("vocab.ids", "embedding.weight"),
         )
     },
+    "vocab.ids beside embedding.weight": Output(
+        {"TABLE/m.safetensors": {"vocab.ids": IDS, "embedding.weight": VECTORS}},
+        keyed=True,
+        needs="--skip vocab.ids:name",
+    ),
     "another table's scales and an optimizer's state": Output(
         {
             "m.safetensors": {

@@ -44,7 +44,8 @@ Status Begin(const DraftFlags& flags) {
   } else if (draft.published) {
     std::cout << "Draft " << draft.key << " was already published as version " << *draft.published << "\n";
   } else {
-    std::cout << "Draft " << draft.key << " is open for parts 0 to " << spec.parts - 1 << ", as attempt " << draft.id << "\n";
+    std::cout << "Draft " << draft.key << " is open for parts 0 to " << spec.parts - 1 << ", as attempt "
+              << draft.id << "\n";
   }
   return {};
 }
@@ -107,7 +108,8 @@ void AddDraftCommands(Command& parent) {
   Command& write = add("write", "Send one part. Writing it again replaces it", Write);
   write.Required("--part", &flags.part, "Which part this is, counted from 0")
       .Required("PATH", &flags.path, "This rank's version folder or safetensors file")
-      .Option("--attempt", &flags.attempt, "As `begin` printed it. Needed once a draft with this key has been cancelled");
+      .Option("--attempt", &flags.attempt,
+              "As `begin` printed it. Needed once a draft with this key has been cancelled");
   flags.folder.AddTo(write);
 
   add("commit", "Publish the draft, if every part is written", Commit);

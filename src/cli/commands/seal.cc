@@ -32,7 +32,8 @@ void AddSealCommand(Command& parent) {
   auto& flags = parent.MakeFlags<SealFlags>();
   parent.Add("seal", "Mark a trainer's finished output with a list of its files' checksums")
       .Required("DIR", &flags.folder, "The folder, once every file in it is written and closed")
-      .Option("--as-is", &flags.as_is, "Vouch that the save is whole, whatever its holes and its files' times suggest")
+      .Option("--as-is", &flags.as_is,
+              "Vouch that the save is whole, whatever its holes and its files' times suggest")
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunSeal(flags); });
 }
