@@ -9,7 +9,7 @@ and two put something else before zones.
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| A node with no duty writes nothing, so its full disk looks sound. | The leader remembers the setback. For a minute the node gets nothing, later it comes last, and the spreader waits for its restart. | Barring it until a restart: a mended disk could be the only spare. Storing the setback: a change of format, to save one move for each election. |
+| A node with no duty writes nothing, so its full disk looks sound. | The leader remembers the setback. For a minute the node gets nothing, later it comes last, and the spreader waits for its restart, or for 15 minutes after a stall. | Barring it until a restart: a mended disk could be the only spare. Storing the setback: a change of format, to save one move for each election. |
 | How much memory is enough? | To hold and rebuild the shard. Being as large as the replicas is a preference below zones. | Only enough to hold it: spreading would then stop rebuilds. |
 | How are hosts chosen? | By the deal that gives out seats. A node plays once for each share that it has room for, and the shares double until the deal is safe. | One share for each node: that refuses rebalances which fit. |
 

@@ -25,6 +25,8 @@ The wait comes before the candidate has its number, since that holds up every mo
 
 **Wrong turns.** Promotions were first treated like rollbacks, and `Promotion.WaitsForAStandIn…` rightly failed: they keep their 30 s. The first clock took the highest of a shard's counts,
 but a node counts by model, so one model's repair would have hidden behind another's count.
+A later reading found three more holes, each then shown by a test. A live node that never mentioned its copy never stalled, and nor did one that its repair kept killing: each would have held every publish for an hour.
+And stand-ins that stalled on a published version stayed listed, one more every 30 s.
 
 **Cost.** With a replica away and no third holder of the base, the next delta waits for one repair, and so does a rebuild behind it. A node of the previous release counts no progress, so it gets 30 s.
 

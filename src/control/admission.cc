@@ -132,6 +132,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   if (!ReplacesEverything(catalog, draft)) {
     draft.plan = current->manifest.plan;
     PlaceLikePredecessor(term, draft);
+    draft.lanes = request.lanes;
     if (request.lanes.value_or(0) == 0 || request.lanes == draft.plan.lanes) return {};
     return Error(Code::kInvalidArgument,
                  "only a publish that replaces every table, or a rebalance, sets the lanes");

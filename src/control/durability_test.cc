@@ -263,5 +263,34 @@ TEST(Handover, ADeadNodeThatWasReleasedDoesNotBecomeAHolderAgain) {
   EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("s0r0")));
 }
 
+TEST(Durability, AReplicaThatNeverReportsOnTheCopyHasStalled) {
+  Cluster cluster;
+  const Catalog old = cluster.nodes["s0r2"].known;
+  cluster.CommitFor(Cluster::Delta(), 0s);
+  for (const Time end = cluster.now + 40s; cluster.now < end; cluster.Step())
+    cluster.nodes["s0r2"].known = old;
+  EXPECT_THAT(cluster.Retained(), Contains(3));
+}
+
+TEST(Durability, ARepairThatKeepsKillingItsNodeHasStalled) {
+  Cluster cluster;
+  cluster.AddSlowSpare("s0r2").advances = true;
+  cluster.CommitFor(Cluster::Delta(), 10s);
+  for (int crash = 0; crash < 8; ++crash) {
+    cluster.Restart("s0r2");
+    cluster.Run(10s);
+  }
+  EXPECT_THAT(cluster.Retained(), Contains(3));
+}
+
+TEST(Handover, StandInsThatStallDoNotPileUp) {
+  TestCluster cluster(4);
+  ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
+  for (auto& [name, node] : cluster.nodes) node.stalled = true;
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3min);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::SizeIs(4));
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -10,6 +10,10 @@ namespace {
 constexpr Duration kLongestReviewGap = 1s;
 // After this long, a node that failed may be tried again.
 constexpr Duration kRetryAfter = 1min;
+// A stall may have been the fault of the network, or of the sources.
+constexpr Duration kForgiveStallAfter = 15min;
+// A repair that keeps killing its node makes progress for ever.
+constexpr uint32_t kMostRestarts = 2;
 
 }  // namespace
 
@@ -28,13 +32,14 @@ void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
       const auto holds = [&](const std::string& name) { return fleet.Holds(name, identity, shard); };
       for (const std::string& name : version.holders[shard]) {
         const CopyReport* copy = fleet.FindCopy(name, identity, shard);
-        if (copy == nullptr || copy->state == CopyState::kHeld || IsRefusal(copy->error) ||
+        if (copy != nullptr && (copy->state == CopyState::kHeld || IsRefusal(copy->error))) continue;
+        if (!fleet.nodes().contains(name) || !fleet.IsExpected(name) ||
             std::ranges::none_of(version.holders[shard], holds)) {
           continue;
         }
         Repair& repair = repairs[{name, shard}];
-        repair.incarnation = fleet.LiveReport(name)->incarnation;
-        if (copy->progress && counted.emplace(name, shard, version.manifest.model).second)
+        repair.incarnation = fleet.nodes().at(name).incarnation;
+        if (copy != nullptr && copy->progress && counted.emplace(name, shard, version.manifest.model).second)
           repair.progress = repair.progress.value_or(0) + *copy->progress;
       }
     }
@@ -45,17 +50,19 @@ void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
   }
   for (auto& [key, repair] : repairs) {
     const auto last = repairs_.find(key);
-    if (last != repairs_.end() && last->second.incarnation == repair.incarnation &&
-        last->second.progress == repair.progress) {
+    if (last == repairs_.end()) continue;
+    const bool restarted = last->second.incarnation != repair.incarnation;
+    repair.restarts = last->second.restarts + (restarted ? 1 : 0);
+    if (repair.restarts > kMostRestarts || (!restarted && last->second.progress == repair.progress))
       repair.stalled_for = last->second.stalled_for + elapsed;
-    }
   }
   repairs_ = std::move(repairs);
 
   std::erase_if(refusals_, [&](const auto& refusal) { return reviewed_at_ - refusal.second > kRetryAfter; });
   std::erase_if(setbacks_, [&](const auto& setback) {
     const auto node = fleet.nodes().find(setback.first);
-    return node == fleet.nodes().end() || node->second.incarnation != setback.second.incarnation;
+    return node == fleet.nodes().end() || node->second.incarnation != setback.second.incarnation ||
+           (!setback.second.of_disk && reviewed_at_ - setback.second.at > kForgiveStallAfter);
   });
 }
 
@@ -70,7 +77,8 @@ Duration Headway::SurelyStalledFor(const std::string& name, uint32_t shard) cons
 }
 
 void Headway::NoteSetback(const std::string& name, const Fleet& fleet) {
-  if (const Heartbeat* report = fleet.LiveReport(name)) setbacks_[name] = {report->incarnation, fleet.now()};
+  if (const Heartbeat* report = fleet.LiveReport(name))
+    setbacks_[name] = {report->incarnation, fleet.now(), !report->disk_failure.ok()};
 }
 
 bool Headway::HadSetbackLately(const std::string& name) const {

@@ -31,7 +31,7 @@ class Headway {
   // A live node has lost a duty for its disk, or for a stall. With no duty it will look sound again.
   void NoteSetback(const std::string& name, const Fleet& fleet);
   void ForgetSetback(const std::string& name) { setbacks_.erase(name); }
-  // Since its process started.
+  // Since its process started. A stall is forgotten sooner.
   bool HadSetback(const std::string& name) const { return setbacks_.contains(name); }
   bool HadSetbackLately(const std::string& name) const;
 
@@ -48,10 +48,12 @@ class Headway {
     Uid incarnation;
     std::optional<uint64_t> progress;
     Duration stalled_for{};
+    uint32_t restarts = 0;
   };
   struct Setback {
     Uid incarnation;
     Time at;
+    bool of_disk = false;
   };
 
   Time reviewed_at_;

@@ -24,7 +24,10 @@ bool LastHeld(const Term& term, const std::string& name, const VersionRecord& ve
 
 bool HasOrIsGetting(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard) {
   const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
-  if (copy == nullptr) return term.fleet.IsExpected(name);
+  if (copy == nullptr) {  // It may be loading its disk.
+    return term.fleet.IsExpected(name) &&
+           term.headway.StalledFor(name, shard) <= std::max(term.options.replace_after, kLongestStall);
+  }
   return copy->state == CopyState::kHeld || (!IsRefusal(copy->error) && !HasSickDisk(term, name) &&
                                              term.headway.StalledFor(name, shard) <= kLongestStall);
 }

@@ -165,10 +165,13 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
       const bool leaves_nothing =
           term.catalog.members.at(name).draining && copy != nullptr && copy->state == CopyState::kLacking;
       // It would go on trying, and stay unready. With no other copy, its disk may have the last.
-      const bool refused = copy != nullptr && copy->state == CopyState::kFailed && IsRefusal(copy->error) &&
-                           CountHeld(term, version, shard) > 0;
+      const bool may_give_up =
+          copy != nullptr && copy->state != CopyState::kHeld && CountHeld(term, version, shard) > 0;
+      const bool refused = may_give_up && IsRefusal(copy->error);
+      const bool stalled = may_give_up && term.headway.SurelyStalledFor(name, shard) > kLongestStall;
       if (refused) term.headway.NoteRefusal(name, shard);
-      if (!is_replicated && !leaves_nothing && !refused) return false;
+      if (stalled) term.headway.NoteSetback(name, term.fleet);
+      if (!is_replicated && !leaves_nothing && !refused && !stalled) return false;
       term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
       version.released[shard].push_back(name);
       return true;

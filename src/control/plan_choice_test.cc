@@ -69,6 +69,14 @@ TEST_F(NewModelTest, GetsNoLanesThatItsNodesCouldNotRebuildAndNobodyAdvisesThem)
   EXPECT_EQ(PublishLike("default", "day1", {"busy", "huge"}).plan, manifest.plan);
 }
 
+TEST_F(NewModelTest, APublishOfSomeTablesMayFreeTheLaneCount) {
+  Rebalance(2);
+  BeginDraft request = TestCluster::Replace("some", {"busy"});
+  request.lanes = 0;
+  ASSERT_TRUE(cluster_.Publish(request).ok());
+  EXPECT_EQ(cluster_.Saved().Model("default").fixed_lanes, 0);
+}
+
 TEST_F(NewModelTest, MayBePublishedATableAtATime) {
   const Plan plan = Rebalance({});
   cluster_.rows_in_next_table = 1'000'000;

@@ -90,12 +90,11 @@ class ParkedShards {
     }
   }
 
-  // A live node's limit, less those shards but `own`.
-  uint64_t MemoryBeside(const Term& term, const std::string& name,
-                        std::optional<uint32_t> own = std::nullopt) const {
+  // A live node's limit, less those shards.
+  uint64_t MemoryBeside(const Term& term, const std::string& name) const {
     uint64_t left = MemoryOf(term, name);
     if (const auto parked = bytes_.find(name); parked != bytes_.end()) {
-      for (const auto& [shard, bytes] : parked->second) left -= shard == own ? 0 : std::min(left, bytes);
+      for (const auto& [shard, bytes] : parked->second) left -= std::min(left, bytes);
     }
     return left;
   }
@@ -167,7 +166,9 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
     const auto& [least_bytes, steps, replicas_bytes] = needs.at(shard);
     const bool has_copy = means[node].held_shards.contains(shard);
     const bool has_all = has_copy && HoldsAll(term, catalog, name, shard);
-    if (!has_all && parked.MemoryBeside(term, name, shard) < least_bytes) return std::nullopt;
+    // One that parks the shard already is of more use in its seat, whatever else it parks.
+    if (!has_all && (has_copy ? means[node].bytes : parked.MemoryBeside(term, name)) < least_bytes)
+      return std::nullopt;
     const auto step =
         !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].bytes);
     const uint32_t claim = has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U;

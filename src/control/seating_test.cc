@@ -584,5 +584,20 @@ TEST(Drain, OfADeadNodeEndsOnlyWhenItsSuccessorHasEverything) {
   EXPECT_EQ(StatusOf(cluster, "s0r0").copies, 0U);
 }
 
+TEST(Seating, ASpareThatIsFullOfParkedShardsTakesTheSeatOfOne) {
+  TestCluster cluster(2);
+  cluster.rows_in_next_table = 10'000'000;
+  ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
+  const Manifest manifest = cluster.Saved().Current()->manifest;
+  const uint64_t share = ShardMemory(manifest.plan, manifest.tables, 0);
+  FakeNode& spare = cluster.AddNode("spare");
+  for (auto& [name, node] : cluster.nodes) node.memory_limit_bytes = node.memory_bytes = 2 * share;
+  spare.short_of_memory_for[manifest.identity];
+  cluster.nodes["s0r2"].running = cluster.nodes["s1r2"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Replace("two")), IsVersion(2));
+  EXPECT_TRUE(Drain(cluster, "s0r2").ok());
+}
+
 }  // namespace
 }  // namespace sheaf
