@@ -342,6 +342,16 @@ TEST_F(Restore, ALaterSnapshotCountsOnlyIfItsNodeStartsBeforeTheFirstSave) {
   EXPECT_EQ(nodes["spare"].stored.stamp.published, confirmed);
 }
 
+TEST_F(Restore, OneThatHasNoLaterVersionJoinsWheneverItStarts) {
+  AddNode("spare");
+  Disks disks = Snapshot();
+  ASSERT_TRUE(Call<KeepVersions>(kKeepVersions, KeepVersions{5}).ok());
+  disks.merge(Snapshot({"spare"}));
+  RestoreFrom(disks);
+  StartInTurn({"spare"});
+  EXPECT_EQ(nodes["spare"].known.stamp, Saved().stamp);
+}
+
 TEST_F(Restore, NorDoesThatSnapshotPrevailWhenEtcdIsLostLater) {
   AddNode("spare");
   Disks disks = Snapshot();

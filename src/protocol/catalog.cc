@@ -219,6 +219,13 @@ Result<Catalog> ReadCatalog(ByteSpan encoded) {
 
 bool IsOtherHistory(const Catalog& catalog, const CatalogStamp& held, const std::string& node) {
   if (held.cluster.empty() || held.cluster != catalog.stamp.cluster || catalog.Follows(held)) return false;
+  // Such as a snapshot that is a little later than the restored ones, and has no version that they lack.
+  const auto took_no_number_since = [&](const Lineage::Branch& branch) {
+    return held.cluster == branch.parent.cluster && IsNewer(held, branch.parent) &&
+           held.ballot() < branch.ballot && held.published == branch.parent.published &&
+           held.proposed == branch.parent.proposed;
+  };
+  if (std::ranges::any_of(catalog.lineage.branches, took_no_number_since)) return false;
   const auto discarded = catalog.discarded_histories.find(node);
   return discarded == catalog.discarded_histories.end() || discarded->second != held.ballot();
 }

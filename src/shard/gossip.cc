@@ -235,10 +235,14 @@ void Gossip::Learn(const CatalogNews& news) {
     }
     if (!MayJoin(news)) return;
   }
-  // A member that was alone may have been taken in by a copy.
-  if (!HasMetLeaderOf(news.stamp) && news.stamp.ballot() != known.ballot()) {
-    const Result<Catalog> offered = ReadCatalog(news.catalog.span());
-    if (offered.ok() && HasSeenElsewhere(LocateWitnesses(*offered))) return;
+  if (const Result<Catalog> offered = ReadCatalog(news.catalog.span()); offered.ok()) {
+    // Only the leader chooses among snapshots, and it may have chosen already.
+    if (offered->just_restored) return;
+    // A member that was alone may have been taken in by a copy.
+    if (!HasMetLeaderOf(news.stamp) && news.stamp.ballot() != known.ballot() &&
+        HasSeenElsewhere(LocateWitnesses(*offered))) {
+      return;
+    }
   }
   if (!catalogs_.Offer(news.catalog)) return;
   // Others may be behind too.

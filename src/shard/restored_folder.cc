@@ -30,6 +30,10 @@ Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& foundi
   return std::optional(*std::move(record));
 }
 
+bool HasData(const DiskTraces& traces) {
+  return traces.owner || !traces.versions.empty() || traces.has_unknown_rows;
+}
+
 }  // namespace
 
 Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding, RestoreKind kind) {
@@ -38,7 +42,7 @@ Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding, Restor
   if (!catalog) {
     const DiskTraces traces = DiskTraces::Read(env);
     SHEAF_TRY(traces.unread);
-    if (!traces.owner && traces.versions.empty() && !traces.has_unknown_rows)
+    if (!HasData(traces))
       return Error(Code::kNotFound,
                    "it has no shard node's data; a node with an empty folder needs no stamp");
   }
@@ -49,6 +53,21 @@ Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding, Restor
   if (const auto spare = Stamped(ReadSpareCatalog(env), founding, kind); spare.ok() && spare->has_value())
     SHEAF_TRY(WriteSpareCatalog(env, spare->value()));
   return catalog;
+}
+
+Result<bool> NeedsStamp(Env& env, const Uid& founding) {
+  // Either record can be the first to hear that the restore has ended.
+  const auto has_run = [&](const Result<Catalog>& catalog) {
+    return catalog.ok() && catalog->stamp.cluster == founding && !catalog->just_restored;
+  };
+  const Result<Catalog> stored = ReadStoredCatalog(env);
+  const Result<Witness::Record> record = Witness::ReadRecord(env);
+  if (has_run(stored) || (record.ok() && has_run(ReadCatalog(record->catalog.span())))) return false;
+  if (stored.ok() && !stored->stamp.cluster.empty()) return true;
+  const DiskTraces traces = DiskTraces::Read(env);
+  if (const Result<Uid> mark = ReadFolderMark(env); mark.ok() && *mark == founding) return false;
+  SHEAF_TRY(traces.unread);
+  return HasData(traces);
 }
 
 }  // namespace sheaf

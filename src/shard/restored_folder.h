@@ -16,4 +16,7 @@ namespace sheaf {
 Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding,
                                            RestoreKind kind = RestoreKind::kReplacement);
 
+// False if the folder has no cluster's data, or has already run as this very cluster.
+Result<bool> NeedsStamp(Env& env, const Uid& founding);
+
 }  // namespace sheaf

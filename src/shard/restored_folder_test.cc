@@ -111,6 +111,20 @@ TEST_F(RestoredFolder, AnEmptyFolderIsRefused) {
   EXPECT_TRUE(env_.List()->empty());
 }
 
+TEST_F(RestoredFolder, ItNeedsAStampOnlyIfItHasDataAndHasNotRunAsThatCluster) {
+  env_.Wipe();
+  EXPECT_FALSE(*NeedsStamp(env_, kChild));
+  ASSERT_TRUE(WriteCatalogSnapshot(env_, control_.catalog).ok());
+  EXPECT_TRUE(*NeedsStamp(env_, kChild));
+  Catalog catalog = StampFolder(env_, kChild)->value_or(Catalog());
+  catalog.just_restored = false;
+  ASSERT_TRUE(WriteCatalogSnapshot(env_, catalog).ok());
+  EXPECT_FALSE(*NeedsStamp(env_, kChild));
+  env_.FailReadsOf(kCatalogSnapshotFile, true);
+  EXPECT_FALSE(*NeedsStamp(env_, kChild)) << "a failing disk must not keep its node from starting";
+  EXPECT_TRUE(*NeedsStamp(env_, {99, 99}));
+}
+
 TEST_F(RestoredFolder, ManyRestoresKeepTheOriginAndTheParent) {
   Catalog catalog = control_.catalog;
   for (uint64_t restore = 1; restore <= 300; ++restore) {

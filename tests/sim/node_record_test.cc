@@ -45,6 +45,16 @@ TEST_F(NodeRecordTest, ItTakesNoneOfAHistoryThatTheRecordHasLeftBehind) {
   EXPECT_TRUE(Takes(witnessed));
 }
 
+TEST_F(NodeRecordTest, ARestoredNodeTakesNoPeersLaterSnapshot) {
+  ASSERT_TRUE(StampFolder(node().disk(), {7, 7}).ok());
+  Restart(0);
+  Catalog later = control_.catalog;
+  ASSERT_TRUE(Refound(later, {7, 7}).ok());
+  EXPECT_FALSE(Takes(later));
+  later.just_restored = false;
+  EXPECT_TRUE(Takes(later));
+}
+
 TEST_F(NodeRecordTest, AStampHoldsThoughOnlyTheRecordHadTheCluster) {
   node().disk().Wipe();
   ASSERT_TRUE(WriteCatalogSnapshot(node().disk(), Catalog()).ok());

@@ -197,6 +197,7 @@ class TwoHistoriesTest : public NodeTest {
       simulator_.RunFor(kAmpleTime);  // They believe a caller only once they have found nobody better.
       control_.catalog = snapshot;
       ASSERT_TRUE(is_stray || !stamps || Refound(control_.catalog, kRestored).ok());
+      control_.catalog.just_restored = false;
       control_.catalog.lineage.Succeed(snapshot.stamp);
       control_.catalog.stamp.revision.epoch = is_stray ? 9 : 5;
       control_.catalog.stamp.published = is_stray ? strays_version : 999;

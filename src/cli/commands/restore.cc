@@ -17,6 +17,7 @@ struct RestoreFlags {
   std::string id;
   std::string folder;
   bool rehearsal = false;
+  bool if_needed = false;
   bool json = false;
 };
 
@@ -33,11 +34,27 @@ Result<std::optional<Catalog>> Stamp(const std::filesystem::path& folder, const 
   return StampFolder(*env, founding, kind);
 }
 
+Result<bool> FolderNeedsStamp(const std::filesystem::path& folder, const Uid& founding) {
+  if (std::error_code error; !std::filesystem::exists(folder, error) && !error) return false;
+  SHEAF_ASSIGN(const std::unique_ptr<Env> env, OpenDiskEnv(folder));
+  return NeedsStamp(*env, founding);
+}
+
 Status RunRestore(const RestoreFlags& flags) {
   const Uid founding = Uid::Parse(flags.id).value_or(Uid());
   if (founding.empty())
     return Error(Code::kInvalidArgument,
                  "--id takes the 32 hexadecimal digits that sheaf init --restore prints");
+  const Result<bool> needed = flags.if_needed ? FolderNeedsStamp(flags.folder, founding) : true;
+  if (!needed.ok()) return needed.status().Within(Cat("cannot stamp ", flags.folder));
+  if (!*needed) {
+    if (flags.json) {
+      PrintJson(Json::Object({{"id", founding.ToString()}}));
+    } else {
+      std::cout << Cat(flags.folder, " needs no stamp\n");
+    }
+    return {};
+  }
   const Result<std::optional<Catalog>> stamped =
       Stamp(flags.folder, founding, flags.rehearsal ? RestoreKind::kRehearsal : RestoreKind::kReplacement);
   if (!stamped.ok()) return stamped.status().Within(Cat("cannot stamp ", flags.folder));
@@ -63,6 +80,8 @@ void AddRestoreCommand(Command& parent) {
       .Required("DATA_DIR", &flags.folder, "The node's data folder")
       .Option("--rehearsal", &flags.rehearsal,
               "The original lives on, so its readers must never follow this copy")
+      .Option("--if-needed", &flags.if_needed,
+              "Succeed, and change nothing, if the folder has no data or has already run as that cluster")
       .Option("--json", &flags.json, "Print JSON")
       .OnRun([&flags] { return RunRestore(flags); });
 }
