@@ -18,6 +18,7 @@ The images have no shell, so each step of a job is one command of `kubectl` or `
 | A restarted container reads the next file | The file is an annotation of the pod | A ConfigMap for each revision is deleted by Helm while old pods need it. |
 | `kubectl rollout restart` | The upgrade is refused, and names the cure | Deleting by Kubernetes' own hash: the hash changes if the upgrade also undoes an edit. |
 | etcd keeps a replaced authority | A checksum of `ca.crt` in its pods | |
+| A member of etcd cannot rejoin | An optional ConfigMap, which the operator makes meanwhile | `--initial-cluster-state=existing` for every founded cluster: three erased members could then never start, and today they recover unaided. |
 | An upgrade stops a second member of etcd | It is refused, unless the absent one is number 2, for which Kubernetes waits | Demanding three members would forbid the upgrade that mends a bad one. |
 
 ## Cost
@@ -27,5 +28,5 @@ Every pod restarts once more at the upgrade to this chart. Revisions that Helm h
 ## Left open
 
 - A rollback, or an upgrade from blindly rendered files, can still restart a second member of etcd.
-- A member of etcd that lost its volume cannot rejoin. `--initial-cluster-state=existing` for every founded cluster would mend that, but three erased members could then never start, and today they recover unaided.
-- A rollback to the first revision runs the founding job again, which fails by design. As a hook it would run only after `--wait`, which may itself wait for the founding. That was not tried.
+- A rollback to the first revision runs the founding job again, which fails by design. As a hook it installed well, and was undone: Helm runs hooks one after another, and in a corrected
+  installation the founding waits for the rollout, whose reservations wait for the founding.

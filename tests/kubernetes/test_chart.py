@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import PROGRAMS, ROOT
 from tests.kubernetes.release import CHART, attempt, run
 
@@ -77,6 +78,26 @@ def test_a_servers_pod_carries_its_own_configuration() -> None:
 def test_the_rollout_begins_by_forbidding_evictions() -> None:
     job = one_object(render(), "helm.sh/hook: post-upgrade")
     assert re.findall(r"- name: (.*)", job)[0] == "no-evictions"
+
+
+def test_a_member_of_etcd_can_be_told_to_join_the_others() -> None:
+    members = one_object(render(), "ETCD_INITIAL_CLUSTER_STATE")
+    assert "{name: release-name-etcd-joining, key: state, optional: true}" in members
+    assert "--initial-cluster-state" not in members
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StillBrokenError, reason="a rollback to it runs the founding job again"
+)
+def test_the_first_revisions_manifest_has_no_job() -> None:
+    done = helm("template --no-hooks")
+    assert done.returncode == 0, done.stderr
+    must_hold("kind: Job" not in done.stdout, "a job")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a rollback can restart a second member")
+def test_a_rollbacks_guard_looks_at_etcd() -> None:
+    must_hold("release-name-etcd" in one_object(render(), "name: release-name-rollback-guard"), "no step")
 
 
 def test_every_later_helm_command_ends_an_unfinished_rollout() -> None:

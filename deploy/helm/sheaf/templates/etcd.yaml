@@ -60,7 +60,11 @@ spec:
             - --{{ . }}cert-file=/etc/etcd-tls/tls.crt
             - --{{ . }}key-file=/etc/etcd-tls/tls.key
             {{- end }}
-          env: [{name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
+          env:
+            - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+            # An operator makes this while a member is replaced. Without it, three empty members start afresh.
+            - name: ETCD_INITIAL_CLUSTER_STATE
+              valueFrom: {configMapKeyRef: {name: {{ $name }}-joining, key: state, optional: true}}
           ports: [{name: http, containerPort: 2381}]
           livenessProbe: {tcpSocket: {port: 2380}, timeoutSeconds: 5, failureThreshold: 6}
           readinessProbe: {httpGet: {path: /health, port: http}, timeoutSeconds: 2, periodSeconds: 2}
