@@ -312,7 +312,7 @@ Status GrpcConnection::ReadSome() {
 
 void GrpcConnection::NoteProgress(Stream& stream) {
   last_progress_ = loop_.turn_began();
-  stream.stalled = {};
+  if (std::exchange(stream.stalled, {}) > 0s) a_waiting_call_moved_ = true;
   if (!pipe_.has_unsent()) stalled_ = {};  // Requests do not make up for a socket that is not read.
 }
 
@@ -430,15 +430,17 @@ void GrpcConnection::PingBehindShutWindows() {
   }
 }
 
+bool GrpcConnection::IsUnread(const Stream& stream) const {
+  return stream.pings_since_sent == kPingsThatShowUnread && OnlyItsWindowIsShut(stream.call.id());
+}
+
 // A proxy goes on reading the connection, but not the call of a ranker that has paused. An answer that is
 // reset is never delivered, so the order holds.
 void GrpcConnection::ResetUnreadHoldUps() {
   if (awaits_pong_) return;
   for (const int32_t id : order_.HoldingUp()) {
-    Stream* stream = Find(id);
-    if (stream == nullptr || stream->pings_since_sent < kPingsThatShowUnread || !OnlyItsWindowIsShut(id))
-      continue;
-    Reset(*stream, NGHTTP2_ENHANCE_YOUR_CALM);
+    if (Stream* stream = Find(id); stream != nullptr && IsUnread(*stream))
+      Reset(*stream, NGHTTP2_ENHANCE_YOUR_CALM);
   }
 }
 
@@ -463,7 +465,10 @@ void GrpcConnection::CheckForStall() {
     LogWarning("dropped a gRPC caller at ", host_, ", which stalled in the middle of a call");
     return Close();
   }
+  const bool is_link_busy = std::exchange(a_waiting_call_moved_, false);
   for (auto& [id, stream] : streams_) {
+    const bool waits_its_turn = is_link_busy && !IsUnread(stream);
+    if (waits_its_turn) stream.stalled = {};
     stream.stalled = stream.awaits_caller() ? stream.stalled + kStallCheckPeriod : Duration();
     if (stream.stalled > patience) Reset(stream, NGHTTP2_ENHANCE_YOUR_CALM);
   }

@@ -117,6 +117,7 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   Status WriteSome();
   bool OnlyItsWindowIsShut(int32_t id) const;
   void PingBehindShutWindows();
+  bool IsUnread(const Stream& stream) const;
   void ResetUnreadHoldUps();
   void WatchForStall();
   void CheckForStall();
@@ -165,6 +166,7 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   bool watches_for_stall_ = false;
   Duration stalled_{};  // by the checks since any call's last bytes
   Duration receipt_late_{};
+  bool a_waiting_call_moved_ = false;  // since the last check
   Time last_progress_;
   EventLoop::Timer review_timer_;
   Duration refused_for_{};  // by the reviews since the certificate last passed

@@ -510,6 +510,23 @@ TEST_F(GrpcServiceTest, AStalledCallIsResetThoughOthersOnItsConnectionGoOn) {
   EXPECT_EQ(caller.Await(caller.Start(kListModels, Framed(v1::ListModelsRequest()))).code, GrpcCode::kOk);
 }
 
+TEST_F(GrpcServiceTest, AnAnswerThatWaitsItsTurnOnASlowLinkIsNotReset) {
+  Start({});
+  TestCaller caller(address());
+  std::vector<int32_t> ids;
+  while (ids.size() < 200) {
+    ids.push_back(caller.Start(kLookup, LookupOf(1)));
+    Next().Answer(1);
+  }
+  for (const Time end = Now() + GrpcConnection::kLongestStall + 3s; Now() < end;
+       std::this_thread::sleep_for(500ms))
+    caller.ReadOnce();
+  for (const int32_t id : ids) {
+    while (!caller.calls[id].code && !caller.calls[id].was_reset) caller.ReadOnce();
+    ASSERT_EQ(VersionOf(caller.calls[id]), 1U);
+  }
+}
+
 TEST_F(GrpcServiceTest, ABarredCallerIsRefusedAtItsHeaders) {
   callers_->SetLimits({{"127.0.0.1", 0}});
   TestCaller caller(address());

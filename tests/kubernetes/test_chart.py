@@ -65,6 +65,7 @@ def test_without_init_no_node_starts_until_it_is_known_whether_to_stamp_its_volu
         return render(*settings).count("schedulingGates"), render(*settings).count("--if-needed")
 
     assert gates_and_stamps() == gates_and_stamps("init=false", "restore=none") == (0, 0)
+    assert gates_and_stamps("restore=null") == (0, 0)  # as with an earlier chart's values
     assert gates_and_stamps("init=false") == (3, 0)
     assert gates_and_stamps("init=false", f"restore={'a' * 32}") == (0, 3)
 

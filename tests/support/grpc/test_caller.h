@@ -96,6 +96,10 @@ class TestCaller {
     while (!calls.at(id).code && Receive()) Send();
     return calls.at(id);
   }
+  // Reads 64 KiB at most.
+  void ReadOnce() {
+    if (Receive()) Send();
+  }
   void AwaitGoAways(size_t count) {
     while (go_aways.size() < count && Receive()) Send();
   }

@@ -20,7 +20,7 @@ affinity:
 {{- /* A node on a copied volume would call the live cluster's addresses, and give up its rows for theirs. */}}
 {{- if not (or $values.init $values.restore) }}
 schedulingGates: [{name: sheaf/restore}]
-{{- else if not (has $values.restore (list "" "none")) }}
+{{- else if ne ($values.restore | default "none") "none" }}
 initContainers:
   - name: stamp
     {{- include "sheaf.container" (append $role "sheaf") | nindent 4 }}
