@@ -65,6 +65,13 @@ void RunInShortTurns(int niceness) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+int SchedulingRank() {
+  constexpr int kBeyondNiceness = 100;
+  const int policy = sched_getscheduler(0) & ~SCHED_RESET_ON_FORK;
+  if (policy == SCHED_IDLE) return kBeyondNiceness;
+  return policy == SCHED_FIFO || policy == SCHED_RR ? -kBeyondNiceness : getpriority(PRIO_PROCESS, 0);
+}
+
 Status PinThread(std::span<const int> cpus) {
   cpu_set_t set;
   CPU_ZERO(&set);

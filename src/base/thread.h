@@ -30,6 +30,9 @@ void NameThread(const std::string& name);
 // gives it, in turns too short to hold up a server. Threads that it starts inherit this.
 void RunInShortTurns(int niceness);
 
+// Of the calling thread: the higher, the less of a busy processor it gets.
+int SchedulingRank();
+
 Status PinThread(std::span<const int> cpus);
 
 // The processors that this thread may run on.

@@ -54,6 +54,8 @@ class Batch : public std::enable_shared_from_this<Batch> {
   bool is_full() const;
   const ByGroup<Demand>& demand() const { return demand_; }
   void Plan(const BatchPath& path);
+  // For the calls that are encoded from now on.
+  void StopAskingIfCurrent() { flags_ &= ~ShardCallHeader::kIfCurrent; }
 
   size_t call_count() const { return calls_.size(); }
   uint32_t ShardOf(size_t call) const { return calls_[call].shard; }  // kAnyShard for a router
@@ -151,7 +153,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
 
   const VersionPtr version_;
   const std::shared_ptr<const HotCache> cache_;
-  const uint16_t flags_;
+  uint16_t flags_;
   FlatMemory<size_t{15} << 10> memory_;  // enough for a lookup of forty tables and a dozen calls
   std::pmr::vector<Member*> members_{memory_.get()};
   std::pmr::vector<Piece> pieces_{memory_.get()};

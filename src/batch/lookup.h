@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <list>
 #include <memory>
 #include <string>
 #include <vector>
@@ -89,6 +90,9 @@ struct PendingLookup {
   Duration patience{};             // how long it may wait for company while the engine is idle
   size_t admitted_bytes = 0;       // what it counts for in the engine's limit, until that is released
 };
+
+// Any number may wait, and a full heap leaves only small blocks (base/reserve.h).
+using Lookups = std::list<PendingLookup>;
 
 // The checks that need no manifest.
 Status ValidateRequest(const Request& request);

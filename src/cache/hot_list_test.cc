@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "cache/hot_messages.h"
 #include "cache/id_counts.h"
 #include "cache/traffic_tally.h"
 
@@ -82,6 +83,11 @@ TEST(LookupSample, TheLargestLookupIsThinnedButCountsInFullForThePlanner) {
   sample.ids.pop_back();
   EXPECT_FALSE(sample.Validate().ok());
   EXPECT_FALSE(LookupSample{.stride = 0}.Validate().ok());
+}
+
+TEST(HotList, OnlyARouterLearnsOverHalfAMillionRows) {
+  EXPECT_EQ(RowsToLearn(kManifest, 1 << 30, /*for_router=*/false), 500'000);
+  EXPECT_EQ(RowsToLearn(kManifest, 1 << 30, /*for_router=*/true), 2'000'000);
 }
 
 }  // namespace

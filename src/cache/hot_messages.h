@@ -1,6 +1,7 @@
 // What readers and routers tell each other of hot IDs. The types' numbers are in model/read_messages.h.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -10,6 +11,12 @@
 #include "cache/hot_list.h"
 
 namespace sheaf {
+
+// How long a hot list a cache needs, whoever learns it.
+inline size_t RowsToLearn(const Manifest& manifest, uint64_t cache_bytes, bool for_router) {
+  constexpr size_t kMostClientRows = 500'000;
+  return std::min(RowsThatFit(manifest, cache_bytes), for_router ? SIZE_MAX : kMostClientRows);
+}
 
 // One lookup, cache hits and direct calls included. A large one keeps only some of its IDs.
 struct LookupSample {

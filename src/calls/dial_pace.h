@@ -35,6 +35,8 @@ class DialPace {
                                   : std::clamp(gap, rest_, kLongestGap));
   }
   bool is_crowded() const { return delay_ > 0ns; }
+  // Of the last handshake.
+  bool IsFarQuickerThan(Duration wait) const { return last_took_ < wait / 8; }
 
  private:
   static constexpr Duration kQuick = 10ms;

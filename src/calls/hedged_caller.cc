@@ -29,6 +29,11 @@ constexpr size_t kLargestBurst = 64;
 
 uint64_t Bit(uint32_t candidate) { return uint64_t{1} << candidate; }
 
+Duration QueuedFor(const ReplyDelays& delays) {
+  const auto& [waited_us, router] = delays;
+  return (waited_us * 1us) + (router.queued_us * 1us) + (router.node_waited_us * 1us);
+}
+
 // The same call with only a `share` of its time, so that no server works on it past the deadline.
 Payload WithLessTime(const Payload& call, double share) try {
   if (call.bytes.size() < sizeof(ShardCallHeader)) return call;
@@ -115,19 +120,27 @@ bool HedgedCaller::IsEarly(const Call& call) const {
                              [&](PeerId id) { return transport_.IsOnItsWay(id); });
 }
 
-std::optional<PeerId> HedgedCaller::MostNeeded(const std::function<bool(PeerId)>& undialled) const {
+std::optional<PeerId> HedgedCaller::MostNeeded(const std::function<bool(PeerId)>& undialled,
+                                               bool one_at_a_time) const {
   const auto is_trusted = [&](PeerId id) {
     return id < peers_.size() && peers_[id].connected && peers_[id].health.trusted();
   };
   std::optional<PeerId> best;
-  size_t best_place = kMaxCandidates;
+  std::pair best_rank(kMaxCandidates, true);
   for (const Call* call : active_) {
     const std::span usual = call->candidates.first(call->candidates.size() - call->last_resorts);
     const size_t place = std::ranges::find_if(usual, undialled) - usual.begin();
-    if (place >= std::min(best_place, usual.size())) continue;
+    if (place == usual.size()) continue;
     if (call->ever_refused_by_ == 0 && std::ranges::any_of(usual, is_trusted)) continue;
+    const size_t hopes = std::ranges::count_if(usual.first(place), [&](PeerId id) {
+      const bool is_connected = id < peers_.size() && peers_[id].connected;
+      return is_connected ? !one_at_a_time : transport_.FailureOf(id).ok();
+    });
+    // All first choices may be in one zone, and that may be paused.
+    const std::pair rank(hopes, place == 0);
+    if (rank >= best_rank || (one_at_a_time && hopes > 0)) continue;
     best = usual[place];
-    best_place = place;
+    best_rank = rank;
   }
   return best;
 }
@@ -308,6 +321,7 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
   const Attempt attempt = *found;
   peer.attempts.erase(found);
   peer.new_until = {};
+  peer.has_hurried_others = false;
   peer.health.OnWord(frame.health, now);
   const Duration latency = now - attempt.sent;
   const Duration late_after = LateAfter(peer, attempt.bytes);
@@ -325,16 +339,17 @@ void HedgedCaller::OnReply(PeerId id, Frame frame, Time now) {
                             code == Code::kOverloaded ||
                             (code == Code::kDeadlineExceeded && peer.kind == PeerKind::kNode);
     if (was_queued && !attempt.probe) peer.health.OnServed(latency, now);
-    if (was_queued && now - excused > attempt.due)
-      throttle_.OnTooLate(latency - excused, attempt.due - attempt.sent, now);
+    if (was_queued && now - excused > attempt.due) {
+      throttle_.OnTooLate(latency - excused, attempt.due - attempt.sent, now,
+                          code == Code::kOk ? QueuedFor(remarks_[id].delays) : latency);
+    }
     return;
   }
 
   Call& call = *attempt.call;
   call.waiting_on_ &= ~Bit(attempt.candidate);
   Status status = frame.status();
-  const auto [waited_us, router] = DelaysIn(status, frame.payload);
-  const Duration queued = (waited_us * 1us) + (router.queued_us * 1us) + (router.node_waited_us * 1us);
+  const Duration queued = QueuedFor(DelaysIn(status, frame.payload));
   if (!status.ok()) call.OnRefused(status, frame.health, id);
   if (status.ok()) status = call.Accept(std::move(frame), id);
   if (!status.ok()) {
@@ -512,6 +527,9 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     peer.health.OnLapse(now);
     const Time sent = std::ranges::find(peer.attempts, &call, &Attempt::call)->sent;
     all_broken &= peer.health.says_broken() || peer.health.IsSilentAfter(now - sent, now);
+    if (SilenceOf(peer, now) >= kSilence && !std::exchange(peer.has_hurried_others, true)) {
+      for (const PeerId other : call.candidates) transport_.Hurry(other);
+    }
     // It gets the chance to say that it is only busy.
     if (now - std::max(sent, peer.health.heard_at()) >= kSilence / 2 &&
         std::ranges::none_of(peer.attempts, &Attempt::probe)) {
@@ -527,7 +545,7 @@ void HedgedCaller::Hedge(Call& call, Time now) {
     }
     // A hedge that would come too late only takes time from calls that could still succeed.
     const bool useful = now + (LatencyOf(other).MeanOf(call.reply_bytes) * 3 / 4) < call.deadline;
-    if (useful && (all_broken || budgets_[call.kind_].Spend())) {
+    if (all_broken || (useful && budgets_[call.kind_].Spend())) {
       if (!all_broken && call.is_rare_) call.paid_for_ |= Bit(next);
       counters_.hedges.Add();
       return SendTo(call, next, now);

@@ -47,6 +47,8 @@ class HedgedCaller {
     virtual void Send(PeerId peer, uint64_t attempt, const Payload& payload) = 0;
     // The connection has been silent for long: replace it.
     virtual void Reconnect(PeerId peer) = 0;
+    // If it is waiting to be dialled again, that should be now.
+    virtual void Hurry(PeerId /*peer*/) {}
     // Of a connected peer: whether its machine has stopped acknowledging what is sent.
     virtual bool LosesPackets(PeerId /*peer*/) const { return false; }
     // Likewise: whether it has acknowledged all of that.
@@ -162,8 +164,10 @@ class HedgedCaller {
   // Whether it is out of reach only because a connection is on its way.
   bool IsEarly(const Call& call) const;
 
-  // Among the candidates of calls that were refused or trust none, the best placed that is `undialled`.
-  std::optional<PeerId> MostNeeded(const std::function<bool(PeerId)>& undialled) const;
+  // Among the candidates of calls that were refused or trust none, the best placed that is `undialled`. Those
+  // that have failed it hold no place. With `one_at_a_time`, a call that has hope of another needs none.
+  std::optional<PeerId> MostNeeded(const std::function<bool(PeerId)>& undialled,
+                                   bool one_at_a_time = false) const;
 
   // Whether each that is connected has refused it or sent only a part, again but for last resorts.
   bool AllHaveRefused(const Call& call);
@@ -210,6 +214,7 @@ class HedgedCaller {
   struct Peer {
     bool connected = false;
     bool in_first_dial = false;
+    bool has_hurried_others = false;  // since it last replied
     PeerKind kind = PeerKind::kNode;
     PeerHealth health;
     PeerQueue queue;

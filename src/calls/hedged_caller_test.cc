@@ -50,6 +50,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
       times_given_.push_back(Load<ShardCallHeader>(payload.bytes.data()).remaining_us);
   }
   void Reconnect(PeerId peer) override { reconnected_.push_back(peer); }
+  void Hurry(PeerId peer) override { hurried_.push_back(peer); }
   bool LosesPackets(PeerId /*peer*/) const override { return loses_packets_; }
   bool HasReceivedAll(PeerId /*peer*/) const override { return acknowledges_; }
   Status FailureOf(PeerId peer) const override {
@@ -117,6 +118,7 @@ class HedgedCallerTest : public testing::Test, public HedgedCaller::Transport {
   std::vector<Sent> sent_;
   std::vector<uint32_t> times_given_;  // in microseconds
   std::vector<PeerId> reconnected_;
+  std::vector<PeerId> hurried_;
   std::list<TestCall> calls_;
   HedgedCaller::Counters counters_;
   HedgedCaller caller_;
@@ -843,6 +845,39 @@ TEST_F(HedgedCallerTest, AReasonThatComesAfterTheDeadlineExplainsTheNextCallAndI
   for (const Sent sent : std::vector(sent_)) Reply(sent);
   Wait(3s);
   EXPECT_EQ(explainer_.AccountOf(Start(), now_), "peer 0: no reply for 0.0 ms");
+}
+
+TEST_F(HedgedCallerTest, TinyCallsDoNotPutOffTheHedgeOfALargeOne) {
+  for (int i = 0; i < 1000; ++i) {
+    reply_bytes_ = i % 2 == 0 ? 4 : 16;
+    Served(i % 2 == 0 ? 100us : 400us);
+  }
+  sent_.clear();
+  reply_bytes_ = 1'000'000;
+  Start(100ms);
+  Wait(60ms);
+  EXPECT_GE(Destinations().size(), 2);
+}
+
+TEST_F(HedgedCallerTest, ASilentPeerHurriesTheDialsOfTheOthersOnce) {
+  for (const PeerId peer : {1, 2}) caller_.OnDisconnected(peer, {Code::kUnavailable, "refused"}, now_);
+  Start(1s);
+  Start(1s);
+  Wait(200ms);
+  EXPECT_THAT(hurried_, IsEmpty());
+  Wait(700ms);
+  EXPECT_THAT(hurried_, ElementsAre(0, 1, 2));
+}
+
+TEST_F(HedgedCallerTest, ACallWhoseFirstChoiceHasFailedNeedsItsSecondBeforeOthersNeedTheirFirst) {
+  const std::vector<PeerId> nodes = {3, 4, 5, 6};
+  for (const size_t first : {0, 2}) {
+    TestCall& call = calls_.emplace_back();
+    call.candidates = std::span(nodes).subspan(first, 2);
+    call.wanted_by = call.deadline = now_ + 1s;
+    caller_.Start(call, now_);
+  }
+  EXPECT_EQ(caller_.MostNeeded([](PeerId peer) { return peer != 5; }), 6);
 }
 
 }  // namespace

@@ -15,6 +15,7 @@ class LatencyEstimate {
  public:
   void Add(size_t bytes, Duration sample) {
     samples_ = std::min(samples_ + 1, kMemory);
+    largest_bytes_ = std::max(static_cast<double>(bytes), largest_bytes_ * (1 - (1.0 / kMemory)));
     const double share = 1.0 / std::min(samples_ + kWeightOfGuess, kMemory);
     const auto sample_ns = static_cast<double>(sample.count());
     mean_bytes_ += (static_cast<double>(bytes) - mean_bytes_) / samples_;
@@ -40,17 +41,24 @@ class LatencyEstimate {
   static constexpr int kMemory = 256;  // samples
   static constexpr int kWeightOfGuess = 8;
   static constexpr double kGuessedNsPerByte = 4;
+  static constexpr double kSteepestNsPerByte = 16;
+  static constexpr double kReach = 4;
 
   static Duration ToDuration(double ns) { return Duration(static_cast<int64_t>(ns)); }
   double ExpectedNs(size_t bytes) const {
-    return std::max(0.0, mean_ns_ + (ns_per_byte_ * (static_cast<double>(bytes) - mean_bytes_)));
+    // Among tiny calls, a cache miss passes for microseconds a byte. So the slope holds only near what was
+    // measured.
+    const double near = std::min(static_cast<double>(bytes), kReach * largest_bytes_);
+    const double beyond_ns = std::min(ns_per_byte_, kSteepestNsPerByte) * (static_cast<double>(bytes) - near);
+    return std::max(0.0, mean_ns_ + (ns_per_byte_ * (near - mean_bytes_)) + beyond_ns);
   }
 
   int samples_ = 0;
   double mean_ns_ = 1e6;
   double deviation_ns_ = 5e5;  // from the line
   double mean_bytes_ = 0;
-  double variance_ = 0;  // of the sizes
+  double largest_bytes_ = 0;  // lately
+  double variance_ = 0;       // of the sizes
   double covariance_ = 0;
   double ns_per_byte_ = kGuessedNsPerByte;
 };

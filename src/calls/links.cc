@@ -1,6 +1,7 @@
 #include "calls/links.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/cpu.h"
 #include "base/log.h"
@@ -16,6 +17,8 @@ constexpr Duration kDialTimeout = 5s;
 constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
 constexpr const char* kWentSilent = "it went silent while connected";
+
+std::atomic<size_t> links_in_process = 0;  // with a connection
 
 }  // namespace
 
@@ -86,8 +89,8 @@ void Links::ReadMuted() {
 bool Links::any_connected() const { return std::ranges::any_of(links_, &Link::ready); }
 
 bool Links::settled() const {
-  return std::ranges::none_of(links_, [](const Link& link) {
-    return (link.connection || link.queued) && !link.ready && !link.backoff.failing();
+  return std::ranges::none_of(links_, [this](const Link& link) {
+    return (link.connection || (link.queued && !wanted_.ration)) && !link.ready && !link.backoff.failing();
   });
 }
 
@@ -105,7 +108,8 @@ void Links::DialAsNeeded() {
 void Links::DialInTurn(PeerId peer) {
   Link& link = links_[peer];
   // Paused nodes would otherwise take turn after turn from the others.
-  if (wanted_.some.empty() || links_.size() <= kFewPeers || link.was_silent) return Dial(peer);
+  if (!wanted_.ration && (wanted_.some.empty() || links_.size() <= kFewPeers || link.was_silent))
+    return Dial(peer);
   if (link.connection || link.waiting) return;
   if (link.failure.ok()) caller_.OnFirstDial(peer, Now());
   link.queued = true;
@@ -113,6 +117,7 @@ void Links::DialInTurn(PeerId peer) {
 }
 
 std::optional<PeerId> Links::NextInTurn() {
+  if (wanted_.ration) return std::nullopt;
   const auto is_usable = [&](PeerId router) { return caller_.IsUsable(router, Now()); };
   const bool can_wait = std::ranges::any_of(wanted_.some, is_usable)
                             ? std::ranges::binary_search(wanted_.fallbacks, queue_.front())
@@ -120,15 +125,24 @@ std::optional<PeerId> Links::NextInTurn() {
   return can_wait ? std::nullopt : std::optional(queue_.front());
 }
 
+std::optional<PeerId> Links::MostNeeded() const {
+  if (wanted_.ration && links_in_process >= *wanted_.ration) return std::nullopt;
+  return caller_.MostNeeded([&](PeerId peer) { return peer < links_.size() && links_[peer].queued; },
+                            /*one_at_a_time=*/wanted_.ration.has_value());
+}
+
+// In a crowd, routers and nodes are both slow to greet. A router that is far slower than the nodes is paused.
 bool Links::AwaitsARouter() const {
-  return std::ranges::any_of(wanted_.some, [&](PeerId router) { return links_[router].is_greeting(); });
+  return std::ranges::any_of(wanted_.some, [&](PeerId router) {
+    const Link& link = links_[router];
+    return link.is_greeting() && !(link.slow && pace_.IsFarQuickerThan(Now() - link.dialled_at));
+  });
 }
 
 void Links::DialNext() {
   if (queue_.empty()) return;
   loop_.Cancel(turn_timer_);
-  const std::optional<PeerId> needed =
-      caller_.MostNeeded([&](PeerId peer) { return peer < links_.size() && links_[peer].queued; });
+  const std::optional<PeerId> needed = MostNeeded();
   const std::optional<PeerId> next = needed ? needed : NextInTurn();
   if (!next) return;
   // A dial that no machine has taken costs nobody anything, and must not hold up those to other zones.
@@ -172,10 +186,13 @@ void Links::Dial(PeerId peer) {
     return caller_.OnDisconnected(peer, last_error_, Now());
   }
   link.connection = *std::move(dialled);
+  link.dialled_at = Now();
+  ++links_in_process;
   link.timer = loop_.After(HedgedCaller::kSilence, [this, peer] {
     links_[peer].slow = true;
     AwaitGreeting(peer, Now() + Connection::kLongestSilence);
     DialAsNeeded();
+    DialNext();
   });
 }
 
@@ -276,14 +293,19 @@ void Links::DialAfter(PeerId peer, Duration delay) {
 void Links::HurryOthers() {
   if (Now() - hurried_at_ < kLeastTimeBetweenHurries) return;
   hurried_at_ = Now();
-  for (PeerId peer = 0; peer < links_.size(); ++peer) {
-    if (links_[peer].waiting) DialAfter(peer, 0ns);
-  }
+  for (PeerId peer = 0; peer < links_.size(); ++peer) Hurry(peer);
+}
+
+void Links::Hurry(PeerId peer) {
+  if (peer < links_.size() && links_[peer].waiting) DialAfter(peer, 0ns);
 }
 
 void Links::Hang(Link& link) {
   loop_.Cancel(link.timer);
-  if (link.connection) std::exchange(link.connection, nullptr)->Close();
+  if (link.connection) {
+    std::exchange(link.connection, nullptr)->Close();
+    --links_in_process;
+  }
   link.ready = link.slow = link.muted = false;
   std::erase(ungreeted_, &link - links_.data());
   if (std::exchange(link.replies_owed, 0) > 0) std::erase(owing_, &link - links_.data());

@@ -40,6 +40,9 @@ class Links final : private HedgedCaller::Transport {
     std::vector<PeerId> some;  // in order, until `enough` of them are usable
     size_t enough = 0;
     std::vector<PeerId> fallbacks;  // sorted; those of `all` that get no turn while one of `some` is usable
+    // If set, `all` are too many. Each is dialled only for a call, while the process's links are fewer than
+    // this.
+    std::optional<size_t> ration;
   };
 
   Links(EventLoop& loop, Owner& owner, Security security, bool defences, HedgedCaller::Counters& counters);
@@ -82,6 +85,7 @@ class Links final : private HedgedCaller::Transport {
     bool was_silent = false;  // which is why it last failed
     bool muted = false;
     uint32_t replies_owed = 0;
+    Time dialled_at;
     Backoff backoff;
     EventLoop::Timer timer;
     Status failure;  // the last since it was open; the first is in the log
@@ -91,6 +95,7 @@ class Links final : private HedgedCaller::Transport {
 
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override;
   void Reconnect(PeerId peer) override;
+  void Hurry(PeerId peer) override;
   bool LosesPackets(PeerId peer) const override { return links_[peer].connection->LosesPackets(); }
   bool HasReceivedAll(PeerId peer) const override { return links_[peer].connection->Delivered(); }
   bool IsOnItsWay(PeerId peer) const override;
@@ -100,6 +105,7 @@ class Links final : private HedgedCaller::Transport {
   void Prefetch(PeerId peer) const;
   void DialInTurn(PeerId peer);
   std::optional<PeerId> NextInTurn();
+  std::optional<PeerId> MostNeeded() const;
   bool AwaitsARouter() const;
   void Dial(PeerId peer);
   void AwaitGreeting(PeerId peer, Time latest);

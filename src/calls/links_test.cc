@@ -217,5 +217,24 @@ TEST_F(ManyLinksTest, WhileARouterServesAFallbackIsDialledOnlyForACallThatWaitsF
   });
 }
 
+TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndWhileItLasts) {
+  std::array<NotedCall, 10> calls;
+  const std::vector<PeerId> nodes = wanted_.all;
+  loop_.Call([&] {
+    links_->Keep(peers_, {.all = nodes, .ration = 6});
+    EXPECT_TRUE(links_->settled());
+  });
+  for (size_t i = 0; i < calls.size(); ++i) {
+    loop_.Call([&] {
+      calls[i].candidates = std::span(nodes).subspan(i, 1);
+      calls[i].wanted_by = calls[i].deadline = Now() + 1h;
+      links_->caller().Start(calls[i], Now());
+      links_->DialNext();
+    });
+    AwaitOnLoop([&] { return NodesDialled().size() == std::min<size_t>(i + 1, 6) && links_->settled(); });
+  }
+  loop_.Call([&] { links_.reset(); });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -25,6 +25,7 @@ constexpr double kHighestTarget = 0.9;
 // The same, over the usual latency. They count where the network is slow.
 constexpr double kTargetOverUsual = 1.5;
 constexpr double kNoQueueOverUsual = 1.3;
+constexpr int kJitterOverUsual = 3;
 // How the window follows the latency's distance from the target, in one period.
 constexpr double kGain = 0.3;
 constexpr double kMostError = 0.25;
@@ -57,7 +58,12 @@ bool Throttle::ShowsAQueue(Duration latency, Duration allowed) const {
          std::max(kNoQueue * Seconds(std::min(allowed, kLongestQueue)), kNoQueueOverUsual * Seconds(usual_));
 }
 
-void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
+void Throttle::OnTooLate(Duration latency, Duration allowed, Time now, Duration queued) {
+  const bool may_be_distance = queued < latency / 4 && latency < allowed + std::min(allowed, kLongestQueue);
+  if (!engaged_ && may_be_distance) {
+    strikes_ = std::max(strikes_ - 1, 0);
+    return;
+  }
   if (!engaged_) {
     const Duration step = std::min(now - std::exchange(late_at_, now), kMostTimePerStrike);
     // The queue that a stall leaves only shrinks.
@@ -76,10 +82,13 @@ void Throttle::OnTooLate(Duration latency, Duration allowed, Time now) {
   needed_ += std::max(std::min(latency, allowed) - needed_, Duration()) / kRecentMemory;
   late_at_ = now;
   allowed_ = allowed;
-  Steer(std::max(latency, std::min(allowed, kLongestQueue)), allowed, now);
+  // A full link's queue stays short while readers hold back. So now only a network that was slow before is
+  // believed.
+  Steer(std::max(latency, std::min(allowed, kLongestQueue)), allowed, now,
+        may_be_distance && latency < kJitterOverUsual * usual_);
 }
 
-void Throttle::Steer(Duration latency, Duration allowed, Time now) {
+void Throttle::Steer(Duration latency, Duration allowed, Time now, bool may_be_distance) {
   allowed = std::min(allowed, kLongestQueue);
   latency_ = latency;
   const double period_s = Seconds(kPadding + latency);
@@ -87,7 +96,7 @@ void Throttle::Steer(Duration latency, Duration allowed, Time now) {
   if (ShowsAQueue(std::min(latency, recent_), allowed)) queued_at_ = now;
   const double target_s = std::clamp(kTargetOverUsual * Seconds(usual_), kTarget * Seconds(allowed),
                                      kHighestTarget * Seconds(allowed));
-  strikes_ = std::clamp(strikes_ + (latency >= allowed ? 1 : -1), 0, kMostStrikes);
+  strikes_ = std::clamp(strikes_ + (latency >= allowed && !may_be_distance ? 1 : -1), 0, kMostStrikes);
   if (strikes_ >= kStrikesToEngage) PutOffTrial(now);
   const double error = (target_s - Seconds(latency)) / period_s;
   const double periods = std::min(1.0, Seconds(now - std::exchange(steered_at_, now)) / period_s);

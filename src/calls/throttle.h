@@ -11,10 +11,12 @@ namespace sheaf {
 // Nor do they see a queue that is in the network. So under overload each reader sends only a share.
 //
 // It begins when most lookups are answered too late, and that goes on for longer than a burst or a stall
-// explains. Silence is no such sign, so a dead shard never starts it. The share is then a window over the
-// latency, as TCP's rate is: it falls at once when queues grow, while the window moves slowly until they
-// leave time to spare. A full link and a slow network look alike, so if no server owns to the queue, the
-// share is raised on trial. It ends once it has let everything through for a while.
+// explains. Silence is no such sign, so a dead shard never starts it. Nor is an answer that is only a little
+// late, and that no server has queued: a slow network stays as it is, while a full link's queue grows. The
+// share is then a window over the latency, as TCP's rate is: it falls at once when queues grow, while the
+// window moves slowly until they leave time to spare. A full link and a slow network look alike, so if no
+// server owns to the queue, the share is raised on trial. It ends once it has let everything through for a
+// while.
 class Throttle {
  public:
   // A lookup with far more time than the last late one had, and than replies or else whole lookups have
@@ -30,7 +32,7 @@ class Throttle {
   // One of these for each batch that was answered. It had the time `allowed`, and servers say that it was
   // `queued` for so long.
   void OnAnswered(Duration latency, Duration allowed, Time now, Duration queued = 0ns);
-  void OnTooLate(Duration latency, Duration allowed, Time now);
+  void OnTooLate(Duration latency, Duration allowed, Time now, Duration queued = Duration::max());
   // For overload. That comes quickly, so it says nothing new of the latency.
   void OnRefused(Duration allowed, Time now) { OnTooLate(engaged_ ? latency_ : 0ns, allowed, now); }
 
@@ -43,7 +45,7 @@ class Throttle {
   bool TakeTurn(Time now);
   void PutOffTrial(Time now);
   void EndIfDue(Time now);
-  void Steer(Duration latency, Duration allowed, Time now);
+  void Steer(Duration latency, Duration allowed, Time now, bool may_be_distance = false);
 
   bool engaged_ = false;
   int strikes_ = 0;      // late answers, less timely ones

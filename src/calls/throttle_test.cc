@@ -139,5 +139,38 @@ TEST(Throttle, AStallLongAfterAnOverloadHoldsNothingBack) {
   EXPECT_EQ(held_back_of(20, 90ms), 0);
 }
 
+// Replies take 60 or 120 ms of their 100, for a second each.
+TEST(Throttle, AnswersThatAreALittleLateStartItOnlyIfServersQueuedThem) {
+  for (const Duration queued : {0ms, 60ms}) {
+    Throttle throttle;
+    Time now = Time() + 1h;
+    int held_back = 0;
+    for (int i = 0; i < 2000; ++i) {
+      if (!throttle.Admits(100ms, now += 10ms)) {
+        ++held_back;
+      } else {
+        i / 100 % 2 == 0 ? throttle.OnAnswered(60ms, 100ms, now)
+                         : throttle.OnTooLate(120ms, 100ms, now, queued);
+      }
+    }
+    EXPECT_EQ(held_back > 0, queued > 0ms);
+  }
+}
+
+TEST(Throttle, NorDoTheyKeepItGoingAfterAnOverload) {
+  Throttle throttle;
+  Time now = Time() + 1h;
+  for (int i = 0; i < 100; ++i) throttle.OnAnswered(60ms, 100ms, now += 10ms);
+  for (int i = 0; i < 100; ++i) throttle.OnTooLate(500ms, 100ms, now += 10ms, 0ms);
+  const auto held_back_of = [&](int lookups) {
+    int held_back = 0;
+    for (int i = 0; i < lookups; ++i)
+      throttle.Admits(100ms, now += 10ms) ? throttle.OnTooLate(120ms, 100ms, now, 0ms) : void(++held_back);
+    return held_back;
+  };
+  EXPECT_GT(held_back_of(1000), 0);
+  EXPECT_EQ(held_back_of(1000), 0);
+}
+
 }  // namespace
 }  // namespace sheaf

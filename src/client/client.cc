@@ -47,7 +47,7 @@ Result<bool> HearAServer(Directory& directory, const InterruptHook& interrupted)
 }
 
 // `version` 0 is the newest, which must be at least `floor`.
-Result<VersionInfo> DescribeVersion(const Directory& directory, uint64_t version, uint64_t floor) {
+Result<VersionInfo> DescribeVersion(Directory& directory, uint64_t version, uint64_t floor) {
   const std::shared_ptr<const View> view = directory.view();
   // After the view is taken, since that may be of a later model of the name.
   SHEAF_TRY(WithReserve([&] { return directory.outage(); }));
@@ -63,6 +63,7 @@ Result<VersionInfo> DescribeVersion(const Directory& directory, uint64_t version
       return Error(Code::kVersionUnavailable, "no version has been published");
     return Error(Code::kVersionUnavailable, "version ", wanted, " is retired or not published");
   }
+  SHEAF_TRY(WithReserve([&] { return directory.KeepModel(view->model_serial); }));
   VersionInfo info{.version = found->manifest.number, .meta = found->manifest.meta};
   for (const TableEntry& table : found->manifest.tables)
     info.tables.push_back({table.name, table.shape, table.rows});

@@ -68,10 +68,11 @@ void BatchRunner::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
   Start(parked_.TakeAll(), now);
 }
 
-void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
+void BatchRunner::Start(Lookups lookups, Time now) {
   Batches fresh;
   size_t woken_bytes = 0;
-  for (PendingLookup& lookup : lookups) {
+  for (; !lookups.empty(); lookups.pop_front()) {
+    PendingLookup& lookup = lookups.front();
     const VersionPtr version = routes_->VersionFor(lookup);
     if (!routes_->outage.ok()) {
       Answer(std::move(lookup), FailedAnswer(routes_->outage));
@@ -93,22 +94,37 @@ void BatchRunner::Start(std::vector<PendingLookup> lookups, Time now) {
     } else if (Status why = WhyHeldBack(lookup, now); !why.ok()) {
       Answer(std::move(lookup), FailedAnswer(std::move(why)));
     } else {
-      const uint16_t flags = FlagsOf(lookup);
-      const bool goes_alone = steering_.KeepsLookupsApart(now) && !lookup.request.allow_partial;
-      auto batch = goes_alone ? fresh.end() : std::ranges::find_if(fresh, [&](const PendingBatch& open) {
-        return &open.version() == version.get() && open.flags() == flags && open.Suits(lookup, now);
-      });
-      if (batch == fresh.end()) {
-        batch = fresh.emplace(fresh.end(), context_, version,
-                              lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
-      }
-      const PendingBatch::Entry& entry = batch->Add(std::move(lookup));
-      if (entry.refusal.ok()) host_.Sample(entry.lookup, *version, now);
+      AddToABatch(fresh, version, std::move(lookup), now);
     }
   }
   for (PendingBatch& batch : fresh) Launch(batch, now);
   fresh.remove_if([](const PendingBatch& batch) { return batch.empty(); });
   batches_.splice(batches_.end(), fresh);
+}
+
+void BatchRunner::AddToABatch(Batches& fresh, const VersionPtr& version, PendingLookup lookup, Time now) {
+  const uint16_t flags = FlagsOf(lookup);
+  const bool goes_alone = steering_.KeepsLookupsApart(now) && !lookup.request.allow_partial;
+  auto batch = goes_alone ? fresh.end() : std::ranges::find_if(fresh, [&](const PendingBatch& open) {
+    return &open.version() == version.get() && open.flags() == flags && open.Suits(lookup, now);
+  });
+  const Status room = UnlessOutOfMemory([&] {
+    if (batch == fresh.end()) {
+      batch = fresh.emplace(fresh.end(), context_, version,
+                            lookup.fills_cache ? nullptr : routes_->CacheOf(*version), flags);
+    }
+    batch->MakeRoom();
+    return Status();
+  });
+  if (room.ok()) {
+    FailIfOutOfMemory(*batch, [&] {
+      const PendingBatch::Entry& entry = batch->Add(std::move(lookup));
+      if (entry.refusal.ok()) host_.Sample(entry.lookup, *version, now);
+    });
+  } else {
+    Answer(std::move(lookup), FailedAnswer(room));
+  }
+  if (batch != fresh.end() && batch->empty()) fresh.erase(batch);
 }
 
 Status BatchRunner::WhyHeldBack(const PendingLookup& lookup, Time now) {
@@ -144,6 +160,7 @@ void BatchRunner::ReviewAll(Time now) {
 }
 
 void BatchRunner::Advance(Time now) {
+  if (now >= context_.paths.review_at()) context_.paths.Review(now);
   if (opinions_.TakeNews()) {
     for (PendingBatch& batch : batches_) {
       if (batch.word() == Word::kDoubted) batch.NoteNews();
@@ -162,17 +179,17 @@ void BatchRunner::Advance(Time now) {
 
 void BatchRunner::Review(PendingBatch& batch, Time now) {
   if (!batch.WentWell(now)) return Recover(batch, now);
-  const size_t before = answered_.size();
-  batch.AnswerAll(now, answered_);
+  Answers outcomes;
+  batch.AnswerAll(now, outcomes);
   if (batch.AnyCall(&PendingBatch::Call::is_routed)) steering_.OnRouterHasVersion(batch.version());
-  NoteOutcomes(batch, std::span(answered_).subspan(before), now);
+  NoteOutcomes(batch, std::move(outcomes), now);
   NoteCrowds(batch, now);
 }
 
 void BatchRunner::Recover(PendingBatch& batch, Time now) {
-  const size_t before = answered_.size();
-  const std::optional<Recovery::StartAgain> again = batch.recovery().Decide(now, answered_);
-  NoteOutcomes(batch, std::span(answered_).subspan(before), now);
+  Answers outcomes;
+  const std::optional<Recovery::StartAgain> again = batch.recovery().Decide(now, outcomes);
+  NoteOutcomes(batch, std::move(outcomes), now);
   if (again) return StartAgain(batch, again->min_version);
   NoteCrowds(batch, now);
   if (batch.empty()) return;
@@ -180,7 +197,7 @@ void BatchRunner::Recover(PendingBatch& batch, Time now) {
   FailIfOutOfMemory(batch, [&] { batch.StartCalls(now); });
 }
 
-void BatchRunner::NoteOutcomes(const PendingBatch& batch, std::span<const Answered> outcomes, Time now) {
+void BatchRunner::NoteOutcomes(const PendingBatch& batch, Answers outcomes, Time now) {
   for (const Answered& answered : outcomes) {
     const PendingLookup& lookup = answered.lookup;
     if (lookup.fills_cache) continue;
@@ -198,6 +215,7 @@ void BatchRunner::NoteOutcomes(const PendingBatch& batch, std::span<const Answer
         batch.path(),
         {allowed, is_late ? allowed : now - lookup.arrived, batch.timings.node_wait, only_sparse}, now);
   }
+  answered_.splice(answered_.end(), outcomes);
 }
 
 void BatchRunner::NoteCrowds(PendingBatch& batch, Time now) {
@@ -235,7 +253,7 @@ void BatchRunner::HandOver(Time now) {
 }
 
 Time BatchRunner::next_tick() const {
-  Time next = parked_.review_at();
+  Time next = std::min(parked_.review_at(), context_.paths.review_at());
   for (const PendingBatch& batch : batches_) next = std::min(next, batch.review_at());
   return next;
 }

@@ -50,7 +50,7 @@ class BatchRunner {
 
   void SetRoutes(std::shared_ptr<const Routes> routes, Time now);
   // The lookups must be valid.
-  void Start(std::vector<PendingLookup> lookups, Time now);
+  void Start(Lookups lookups, Time now);
   // Some lookup has been cancelled.
   void ReviewAll(Time now);
 
@@ -73,10 +73,12 @@ class BatchRunner {
   template <class Work>
   void FailIfOutOfMemory(PendingBatch& batch, const Work& work);
   Status WhyHeldBack(const PendingLookup& lookup, Time now);
+  void AddToABatch(Batches& fresh, const VersionPtr& version, PendingLookup lookup, Time now);
   void Launch(PendingBatch& batch, Time now);
   void Review(PendingBatch& batch, Time now);
   void Recover(PendingBatch& batch, Time now);
-  void NoteOutcomes(const PendingBatch& batch, std::span<const Answered> outcomes, Time now);
+  // Learns from them, and adds them to answered_.
+  void NoteOutcomes(const PendingBatch& batch, Answers outcomes, Time now);
   void NoteCrowds(PendingBatch& batch, Time now);
   void StartAgain(PendingBatch& batch, uint64_t min_version);
   void Answer(PendingLookup lookup, AnswerPtr answer) {
@@ -93,8 +95,8 @@ class BatchRunner {
   size_t batches_made_ = 0;
   Time last_launch_;
   Duration mean_launch_gap_{};
-  std::vector<PendingLookup> again_;
-  std::vector<Answered> answered_;
+  Lookups again_;
+  Answers answered_;
   std::vector<PeerId> awaited_;
   size_t released_bytes_ = 0;
   ParkedLookups parked_;

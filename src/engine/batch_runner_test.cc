@@ -56,7 +56,10 @@ class BatchRunnerTest : public testing::Test,
   BatchRunner& runner() { return *runner_; }
 
   void Begin(LookupPath path, Plan plan = {.shards = kShards}, uint32_t row_bytes = 8) {
-    paths_.emplace(caller_, PathChooser::Options{.path = path, .in_router = in_router_});
+    paths_.emplace(caller_, PathChooser::Options{.path = path,
+                                                 .most_connections = most_connections_,
+                                                 .most_in_need = most_connections_,
+                                                 .in_router = in_router_});
     currency_.emplace(in_router_);
     runner_.emplace(static_cast<BatchRunner::Host&>(*this), static_cast<ViewSource&>(*this), caller_,
                     *paths_);
@@ -193,11 +196,14 @@ class BatchRunnerTest : public testing::Test,
 
   Time now_ = Time() + 1h;
   View view_;
-  std::vector<PendingLookup> ready_;
+  Lookups ready_;
   std::vector<Sent> sent_;
   std::vector<Sent> probes_;
   std::vector<std::vector<PeerId>> wanted_;  // each time that it changed
   std::vector<PeerId> fallbacks_;
+  bool is_rationed_ = false;
+  size_t most_connections_ = SIZE_MAX;
+  int seeks_ = 0;
   int searches_ = 0;
   int views_asked_ = 0;
   uint64_t newest_told_ = 0;
@@ -216,6 +222,7 @@ class BatchRunnerTest : public testing::Test,
     if (const std::optional<Links::Wanted> wanted = paths_->TakeWanted()) {
       wanted_.push_back(wanted->all);
       fallbacks_ = wanted->fallbacks;
+      is_rationed_ = wanted->ration.has_value();
     }
   }
   void Send(PeerId peer, uint64_t attempt, const Payload& payload) override {
@@ -228,7 +235,7 @@ class BatchRunnerTest : public testing::Test,
   bool IsOnItsWay(PeerId peer) const override { return peer == being_dialled_; }
   void FetchFrom(const std::string& address) override { teller_ = address; }
   void OnNewer(const std::string& address, Duration /*grace*/) override { teller_ = address; }
-  void Seek() override {}
+  void Seek() override { ++seeks_; }
   void FindNodes() override { ++searches_; }
   const Currency& currency() const override { return *currency_; }
   void Refresh() override { ++views_asked_; }
@@ -1721,6 +1728,45 @@ TEST_F(BatchRunnerTest, AfterAShardRefusesForALimitTheOthersAreSparedForAWhile) 
   Ask("wide", 100, {.deadline = 1s});
   Go();
   EXPECT_THAT(sent_, SizeIs(kShards));
+}
+
+TEST_F(BatchRunnerTest, AModelWithNoVersionIsSoughtOnlyUntilANodeWithALeaseHasAnswered) {
+  Begin(LookupPath::kAuto);
+  view_.versions.clear();
+  ShowView();
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  EXPECT_EQ(seeks_, 1);
+  currency_->OnAnswer(Source::kNode, Health::kServing, now_, now_);
+  Wait(1s);
+  EXPECT_EQ(seeks_, 1);
+}
+
+TEST_F(BatchRunnerTest, TooManyNodesAreRationedWithoutRoutersAndGivenUpOnceThoseAreBack) {
+  most_connections_ = kShards - 1;
+  Begin(LookupPath::kAuto);
+  Disconnect(kRouter);
+  const Asked& asked = Ask("wide", 100, {.deadline = 1s});
+  Go();
+  AnswerAll();
+  EXPECT_EQ(asked.code(), Code::kOk);
+  Wait(60s);
+  EXPECT_THAT(wanted_.back(), SizeIs(kShards));
+  EXPECT_TRUE(is_rationed_);
+  Connect(kRouter);
+  Wait(15s);
+  EXPECT_THAT(wanted_.back(), SizeIs(0));
+}
+
+TEST_F(BatchRunnerTest, ANewVersionDoesNotRestartALargeLookupWhoseOwnHasBeenConfirmed) {
+  Begin(LookupPath::kDirect, {.shards = kShards}, 1024);
+  const Asked& asked = Ask("wide", 40'000, {.deadline = 60s});
+  Go();
+  for (const Sent& sent : std::exchange(sent_, {})) Answer(sent);
+  ASSERT_FALSE(sent_.empty());
+  for (const Sent& sent : sent_) EXPECT_FALSE(ShardCall::Parse(sent.payload)->IsSuperseded(2));
+  AnswerAll();
+  EXPECT_TRUE(asked.is_confirmed());
 }
 
 }  // namespace

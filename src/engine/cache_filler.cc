@@ -9,7 +9,9 @@ namespace {
 
 constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr size_t kChunkIds = 4096;
+constexpr size_t kChunkTasks = 512;
 constexpr std::chrono::microseconds kChunkDeadline = 250ms;
+constexpr Duration kFetchAfterShortage = 100ms;
 constexpr size_t kFirstCompared = 32;
 constexpr size_t kLeastComparedRowBytes = 32;  // A comparison sends the ID, and gets eight bytes.
 // A small cache is in no hurry, and a burst of its fills would hold up lookups.
@@ -92,7 +94,8 @@ void CacheFiller::Advance() {
     }
     const bool first_try = !untried_.empty();
     const std::shared_ptr<Chunk> chunk = TakeChunk(first_try ? untried_ : retrying_);
-    if (chunk->ids.empty()) continue;
+    if (!chunk) next_fetch_ = now + kFetchAfterShortage;
+    if (!chunk || chunk->ids.empty()) continue;
     chunk->first_try = first_try;
     // Time that a late timer has lost is made up, a little.
     next_fetch_ = std::max(next_fetch_, now - 2ms) + (Duration(1s) * chunk->bytes / bytes_per_s_);
@@ -111,11 +114,17 @@ void CacheFiller::Advance() {
   if (!has_untried() && std::exchange(had_untried_, false)) on_tried_all_();
 }
 
+// Null if there is no memory.
 std::shared_ptr<CacheFiller::Chunk> CacheFiller::TakeChunk(std::deque<Task>& tasks) const {
   auto chunk = std::make_shared<Chunk>();
+  const auto reserve = [&] {
+    chunk->ids.reserve(kChunkIds);
+    chunk->tasks.reserve(std::min(tasks.size(), kChunkTasks));
+  };
+  if (!RunsWithinMemory(reserve)) return nullptr;
   chunk->compares = tasks.front().compares;
   while (!tasks.empty() && tasks.front().compares == chunk->compares && chunk->bytes < kChunkBytes &&
-         chunk->ids.size() < kChunkIds) {
+         chunk->ids.size() < kChunkIds && chunk->tasks.size() < kChunkTasks) {
     Task& task = tasks.front();
     const Result<uint32_t> table = version_->FindTable(task.table);
     if (task.ids.empty() || task.rows.expired() || !table.ok() || version_->content(*table) != task.content) {
@@ -183,7 +192,7 @@ void CacheFiller::OnFetched(Chunk& chunk) {
         entry = {chunk.statuses[next], chunk.rows.span().subspan(offset, row_bytes)};
       if (entry && chunk.compares) entry = Unchanged(outdated.get(), chunk.ids[next], *entry, chunk.version);
       if (!entry) {
-        task.ids.push_back(chunk.ids[next]);
+        RunsWithinMemory([&] { task.ids.push_back(chunk.ids[next]); });  // or it stays uncached
       } else if (rows) {
         rows->Put(chunk.ids[next], *entry);
       }

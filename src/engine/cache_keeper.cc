@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/out_of_memory.h"
 
 namespace sheaf {
 namespace {
@@ -19,6 +20,7 @@ constexpr uint64_t kTrimsHeapFromBytes = uint64_t{128} << 20;
 constexpr Duration kLongestFill = 10s;
 constexpr Duration kOlderCacheLife = 3s;
 constexpr Duration kSweepInterval = 50ms;
+constexpr Duration kRebuildAfterShortage = 1s;
 
 NewPart MakePartOrNone(const TableEntry& table, std::span<const ChosenId> chosen, const CachePart& old,
                        Duration lifetime, Random& random) {
@@ -201,20 +203,25 @@ void CacheKeeper::Review() {
 }
 
 void CacheKeeper::RunRebuild(Rebuild& rebuild) {
+  const bool is_whole = RunsWithinMemory([&] { MakeParts(rebuild); });
+  rebuild.parts.clear();
+  loop_.Post([this, is_whole, generation = rebuild.generation] {
+    newest_is_built_ |= generation == generation_;
+    OnRebuilt(is_whole);
+  });
+}
+
+void CacheKeeper::MakeParts(Rebuild& rebuild) {
   const Manifest& manifest = rebuild.version->manifest();
   ChosenIds chosen =
       ChooseIds(manifest, {rebuild.surges.get(), rebuild.steady.get()}, rebuild.cache_bytes, options_.use);
   auto lot = std::make_shared<NewParts>();
   size_t lot_bytes = 0;
-  const auto hand_over = [&](bool last) {
-    loop_.Post([this, last, generation = rebuild.generation,
-                made = std::exchange(lot, std::make_shared<NewParts>())] {
-      if (generation == generation_) {
-        Install(std::move(*made), large_);
-        newest_is_built_ |= last;
-      }
-      if (last) OnRebuilt();
-    });
+  const auto hand_over = [&] {
+    loop_.Post(
+        [this, generation = rebuild.generation, made = std::exchange(lot, std::make_shared<NewParts>())] {
+          if (generation == generation_) Install(std::move(*made), large_);
+        });
     lot_bytes = 0;
   };
   for (const uint32_t table :
@@ -224,13 +231,16 @@ void CacheKeeper::RunRebuild(Rebuild& rebuild) {
     lot->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}),
                                             std::exchange(rebuild.parts[table], {}), options_.row_lifetime,
                                             rebuild.random));
-    if (lot_bytes >= kLotBytes) hand_over(/*last=*/false);
+    if (lot_bytes >= kLotBytes) hand_over();
   }
-  rebuild.parts.clear();
-  hand_over(/*last=*/true);
+  hand_over();
 }
 
-void CacheKeeper::OnRebuilt() {
+void CacheKeeper::OnRebuilt(bool is_whole) {
+  if (!is_whole) {
+    review_wanted_ = true;
+    review_not_before_ = Now() + kRebuildAfterShortage;
+  }
   rebuilding_ = false;
   has_rebuilt_ = true;
   ReviewSurges();
@@ -238,6 +248,11 @@ void CacheKeeper::OnRebuilt() {
 }
 
 void CacheKeeper::ReviewSurges() {
+  NewParts made;
+  if (RunsWithinMemory([&] { made = MakeSurgeParts(); })) Install(std::move(made), small_);
+}
+
+CacheKeeper::NewParts CacheKeeper::MakeSurgeParts() {
   const Manifest& manifest = newest_->manifest();
   ChosenIds chosen = ChooseIds(manifest, {surges_.get()}, BytesForSurges(), options_.use);
   for (size_t table = 0; table < chosen.size(); ++table) {
@@ -250,7 +265,7 @@ void CacheKeeper::ReviewSurges() {
     made.emplace_back(table, MakePartOrNone(manifest.tables[table], chosen[table], small_[table],
                                             options_.row_lifetime, random_));
   }
-  Install(std::move(made), small_);
+  return made;
 }
 
 void CacheKeeper::Install(NewParts made, std::vector<CachePart>& parts) {
@@ -323,13 +338,15 @@ void CacheKeeper::MakeOlder(const VersionPtr& version) {
               bytes = cache_bytes_, generation = generation_.load(),
               random = Random(random_.Next())]() mutable {
     const Manifest& manifest = version->manifest();
-    ChosenIds chosen = ChooseIds(manifest, {steady.get()}, bytes, options_.use);
     auto made = std::make_shared<NewParts>();
-    for (uint32_t table = 0; table < parts.size() && generation == generation_; ++table) {
-      if (parts[table].rows) continue;
-      made->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}),
-                                               parts[table], options_.row_lifetime, random));
-    }
+    RunsWithinMemory([&] {
+      ChosenIds chosen = ChooseIds(manifest, {steady.get()}, bytes, options_.use);
+      for (uint32_t table = 0; table < parts.size() && generation == generation_; ++table) {
+        if (parts[table].rows) continue;
+        made->emplace_back(table, MakePartOrNone(manifest.tables[table], std::exchange(chosen[table], {}),
+                                                 parts[table], options_.row_lifetime, random));
+      }
+    });
     loop_.Post([this, version, generation, made, parts = std::move(parts)]() mutable {
       making_older_ = false;
       if (generation == generation_) InstallOlder(version, std::move(parts), std::move(*made));

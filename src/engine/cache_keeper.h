@@ -21,6 +21,7 @@ namespace sheaf {
 //
 // A small cache is cheap to make anew, and takes surging IDs in that way. A large one sets a little of its
 // size aside for them. Large parts are made on the `bulk` loop, which may be the other. Call it on `loop`.
+// Whatever grows with the cache may find no memory, and is then done without, or tried again later.
 // Both loops must have stopped before it is destroyed.
 class CacheKeeper {
  public:
@@ -75,8 +76,10 @@ class CacheKeeper {
   uint64_t BytesForSurges() const;
   void Review();
   void RunRebuild(Rebuild& rebuild);
-  void OnRebuilt();
+  void MakeParts(Rebuild& rebuild);
+  void OnRebuilt(bool is_whole);
   void ReviewSurges();
+  NewParts MakeSurgeParts();
   void Install(NewParts made, std::vector<CachePart>& parts);
   void CutOver();
   void KeepOlder();

@@ -175,7 +175,11 @@ void CacheUpkeep::Sample(const PendingLookup& lookup, const VersionRoutes& versi
   if (now < due || (!options_.in_router && lookups < std::min<uint64_t>(reports_ / 2, kLookupsPerReport)))
     return;
   if (!next_sample_.compare_exchange_strong(due, kNever)) return;
-  LookupSample sample = SampleOf(lookup, version.manifest());
+  LookupSample sample;
+  if (!RunsWithinMemory([&] { sample = SampleOf(lookup, version.manifest()); })) {
+    next_sample_ = now + kRestAfterShortage;
+    return;
+  }
   sample.lookups = whole ? lookups_since_sample_.exchange(0) : 0;
   if (!options_.in_router) {
     loop_.Post([this, sample = std::move(sample)]() mutable { Report(std::move(sample)); });
@@ -205,7 +209,10 @@ void CacheUpkeep::Report(LookupSample sample) {
   };
   // A client that is never used asks for nothing.
   link_->Watch(cache_bytes_, sample.model);
-  if (!link_->is_cut_off() || cache_bytes_ == 0) return link_->Report(sample, done);
+  if (!link_->is_cut_off() || cache_bytes_ == 0) {
+    if (!RunsWithinMemory([&] { link_->Report(sample, done); })) done(kRestAfterShortage);
+    return;
+  }
   done(RunsWithinMemory([&] { Learn({sample}); }) ? own_lists_->TimeFor(sample) : kRestAfterShortage);
 }
 
@@ -216,7 +223,7 @@ void CacheUpkeep::Learn(std::vector<LookupSample> samples) {
     });
   }
   if (samples.empty()) return;
-  own_lists_->Reserve(RowsThatFit(newest_->manifest(), cache_bytes_));
+  own_lists_->Reserve(RowsToLearn(newest_->manifest(), cache_bytes_, options_.in_router));
   own_lists_->Observe(std::move(samples));
 }
 

@@ -62,6 +62,8 @@ class Currency {
   bool IsInDoubtSince(Time moment) const {
     return doubted_ask_left_.load() >= moment && vouched_ask_left_.load() < moment;
   }
+  // Whether one has.
+  bool IsVouchedSince(Time moment) const { return vouched_ask_left_.load() >= moment; }
 
   // Routers.
   // Whether a node under lease has answered such a request.

@@ -1,8 +1,10 @@
 #include "engine/directory.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
+#include "base/out_of_memory.h"
 #include "net/resolver.h"
 
 namespace sheaf {
@@ -10,6 +12,7 @@ namespace {
 
 constexpr size_t kPanelSize = 5;
 constexpr size_t kRouterPanelSize = 2;
+constexpr size_t kDenialsToBelieve = 16;  // where a name stands for hundreds
 constexpr Duration kWideningInterval = 1s;
 constexpr Duration kCallTimeout = 2s;
 constexpr Duration kRouterPollInterval = 250ms;
@@ -30,6 +33,7 @@ constexpr int kPollsPerFavourite = 8;  // one that is cut off from the rest woul
 // Going through the nodes costs a connection to each, and at a cut-over the news is usually on its way.
 constexpr size_t kSeeksBeforeSweeping = 5;
 constexpr size_t kSeeksPerSweep = 40;  // in a large cluster
+constexpr size_t kFewNodes = 32;       // whose sweeps need no rest
 
 Source SourceOf(const Hello& server) {
   if (server.role == Role::kController) return Source::kController;
@@ -82,7 +86,10 @@ Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupte
     AskSeveral();
   });
   std::unique_lock lock(mutex_);
-  const auto denied = [&] { return asking_.empty() && last_error_.code() == Code::kPermissionDenied; };
+  const auto denied = [&] {
+    return view_ ? asking_.empty() && last_error_.code() == Code::kPermissionDenied
+                 : IsDenied(Now() >= deadline);
+  };
   const bool had_view = view_ != nullptr;
   const auto has_news = [&] {
     return answers_ > answers_before || denied() || !outage_.ok() || (!view_ && AllHaveRefused());
@@ -102,7 +109,7 @@ Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupte
     SHEAF_TRY(BindToModel(deadline, interrupted));
     return outage();
   }
-  if (denied()) return last_error_;
+  if (denied()) return denial_;
   if (AllHaveRefused()) {
     const auto& [address, why] = *refusals_.begin();
     return Error(Code::kUnavailable, "cannot reach the cluster: ", address, ": ", why);
@@ -113,17 +120,30 @@ Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupte
 
 // A server that is cut off may know only an earlier model of the name.
 Status Directory::BindToModel(Time deadline, const std::function<bool()>& interrupted) {
-  if (keeps_model_) return {};
+  if (has_synced_ || in_router_) return {};
   if (view()->model_serial != kDefaultModel) SHEAF_TRY(SeekSecondOpinion(Time(), deadline, interrupted));
-  loop_->Call([this] { keeps_model_ = true; });
+  loop_->Call([this] {
+    has_synced_ = true;
+    keeps_model_ |= !currency_.IsInDoubtSince(Time());
+    ReviewOutage(view_.get());
+  });
   return {};
+}
+
+Status Directory::KeepModel(uint32_t serial) {
+  uint32_t kept = model_serial_;
+  if (kept == kDefaultModel && serial != kept && model_serial_.compare_exchange_strong(kept, serial)) {
+    loop_->Post([this] { ReviewOutage(view_.get()); });
+    return {};
+  }
+  return kept == serial || serial == kDefaultModel ? Status() : Dropped(/*has_successor=*/true);
 }
 
 Status Directory::SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted) {
   const Time end = std::min(deadline, Now() + kWaitForSecondOpinion);
   while (currency_.IsInDoubtSince(moment) && Now() < end) {
     if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
-    loop_->Post([this] { AskNextNodes(); });
+    loop_->Post([this] { AskNextNodes(NodesAtATime()); });
     std::unique_lock lock(mutex_);
     changed_.wait_until(lock, std::min(end, Now() + kSearchInterval),
                         [&] { return !currency_.IsInDoubtSince(moment); });
@@ -134,6 +154,17 @@ Status Directory::SeekSecondOpinion(Time moment, Time deadline, const std::funct
 bool Directory::AllHaveRefused() const {
   const auto refused = [&](const std::string& address) { return refusals_.contains(address); };
   return std::ranges::all_of(servers_.seeds, refused) && std::ranges::all_of(servers_.routers, refused);
+}
+
+// A denial speaks only for its server, which may be a stranger at a reused address.
+bool Directory::IsDenied(bool is_out_of_time) const {
+  if (last_error_.ok()) return false;
+  const auto has_failed = [&](const std::string& address) { return first_failures_.contains(address); };
+  const size_t denials = std::ranges::count(first_failures_ | std::views::values, Code::kPermissionDenied);
+  if (denials >= kDenialsToBelieve) return true;
+  const bool all_have_failed =
+      std::ranges::all_of(servers_.seeds, has_failed) && std::ranges::all_of(servers_.routers, has_failed);
+  return is_out_of_time ? denials > 0 : all_have_failed && 2 * denials > first_failures_.size();
 }
 
 void Directory::Refresh() {
@@ -169,16 +200,31 @@ void Directory::Fetch(const std::string& teller, const std::shared_ptr<const Vie
 }
 
 void Directory::Seek() {
+  seeks_a_number_ = true;
+  SeekAnyVersion();
+}
+
+void Directory::SeekAnyVersion() {
   if (seeks_wanted_.fetch_add(1) == 0) loop_->Post([this] { SeekNow(); });
 }
 
 void Directory::SeekNow() {
   seeks_wanted_ = 1;
   AskSeveral();
-  if (++seeks_without_news_ > kSeeksBeforeSweeping && is_bound()) AskNextNodes();
+  const bool widely =
+      seeks_a_number_.exchange(false) || currency_.IsInDoubtSince(Now() - kWaitForSecondOpinion);
+  if (++seeks_without_news_ > kSeeksBeforeSweeping && is_bound()) Sweep(widely);
   loop_->After(kRefreshInterval, [this] {
     if (seeks_wanted_.fetch_sub(1) > 1) SeekNow();
   });
+}
+
+void Directory::Sweep(bool widely) {
+  if (!widely && !stand_in_.empty()) return Ask(stand_in_);
+  if (!widely && (usual_source_ == Source::kNode || seeks_without_news_ % kSeeksBeforeSweeping != 1)) return;
+  const size_t nodes = view_->nodes.size();
+  const size_t count = widely ? NodesAtATime() : 1;
+  if (nodes <= kFewNodes || sweep_pace_.Take(count, nodes, Now())) AskNextNodes(count);
 }
 
 void Directory::FindNodes() {
@@ -206,7 +252,7 @@ bool Directory::FindServers() {
     const std::lock_guard lock(mutex_);
     std::swap(servers_, found);
   }
-  if (view_ && servers_.routers != found.routers) Show(*view_);
+  if (view_ && servers_.routers != found.routers) RunsWithinMemory([&] { Show(*view_); });
   return true;
 }
 
@@ -244,10 +290,10 @@ void Directory::Poll() {
     AskSeveral();
   } else {
     Ask(favourite_);
-    if (const std::optional<LookupReport> report = listener_.TakeReport())
-      rpc_.Call(favourite_, kReportLookups, Encode(*report), kCallTimeout, [](const Result<Bytes>&) {});
   }
-  if (wants_better_favourite_ && is_bound()) AskNextNodes();
+  Report();
+  if (!moves_.empty()) FindNodes();  // A move rests on what two addresses said, and either may have changed.
+  if (wants_better_favourite_ && is_bound()) AskNextNodes(NodesAtATime());
   if (++polls_ % kPollsPerFavourite == 0 && is_bound()) {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())
       Ask(favourite_ = others[random_.Below(others.size())]);
@@ -259,6 +305,13 @@ void Directory::Poll() {
   const bool takes_turn = view_ && usual == kClientPollInterval && !std::exchange(polls_in_turn_, true);
   const Duration interval = takes_turn ? std::chrono::duration_cast<Duration>(usual * turn_) : usual;
   loop_->After(view_ ? interval : kSearchInterval, [this] { Poll(); });
+}
+
+void Directory::Report() {
+  const std::string& server = favourite_.empty() ? last_to_answer_ : favourite_;
+  if (server.empty()) return;
+  if (const std::optional<LookupReport> report = listener_.TakeReport())
+    rpc_.Call(server, kReportLookups, Encode(*report), kCallTimeout, [](const Result<Bytes>&) {});
 }
 
 void Directory::AskSeveral() {
@@ -310,11 +363,12 @@ bool Directory::TakeTurnAtControllers(Time unanswered_since, bool all_failed) {
   return true;
 }
 
-void Directory::AskNextNodes() {
+size_t Directory::NodesAtATime() const { return std::max(kPanelSize, view_->nodes.size() / kSeeksPerSweep); }
+
+void Directory::AskNextNodes(size_t count) {
   const std::shared_ptr<const View> view = view_;
   const size_t nodes = view->nodes.size();
-  const size_t count = std::min(nodes, std::max(kPanelSize, nodes / kSeeksPerSweep));
-  for (size_t i = 0; i < count; ++i) Ask(view->nodes[next_node_++ % nodes].address);
+  for (size_t i = 0; i < std::min(count, nodes); ++i) Ask(view->nodes[next_node_++ % nodes].address);
 }
 
 void Directory::Ask(const std::string& address) {
@@ -330,7 +384,8 @@ void Directory::Ask(const std::string& address) {
   rpc_.CallMessage<GetViewReply>(
       address, kGetView, request, kCallTimeout,
       [this, address, asked_at = Now(), base = encoded_view_](Result<GetViewReply> reply) {
-        OnReply(address, asked_at, base && reply.ok() ? base->Complete(*std::move(reply)) : std::move(reply));
+        if (base && reply.ok()) reply = UnlessOutOfMemory([&] { return base->Complete(*std::move(reply)); });
+        OnReply(address, asked_at, std::move(reply));
       });
 }
 
@@ -351,16 +406,20 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
   }
   if (status.ok() && cut_overs_.Hear(reply->cut_overs, Now()) && view_) listener_.OnCutOvers();
   if (status.ok() && reply->view)
-    status = Consider(address, std::move(reply->view).value_or(View())).Within(address);
+    status = UnlessOutOfMemory([&] {
+               return Consider(address, std::move(reply->view).value_or(View()));
+             }).Within(address);
   if (status.ok() && ((!view_ && first_views_.empty()) || has_left_view()))
     status = Error(Code::kUnavailable, address, " has not joined a cluster yet");
   Remember(address, asked_at, status.ok(), reply.ok() && reply->is_outranked);
-  if (view_ && moved_seeds_.MovesFrom(*view_) != moves_) Show(*view_);
+  if (view_ && moved_seeds_.MovesFrom(*view_) != moves_) RunsWithinMemory([&] { Show(*view_); });
   {
     const std::lock_guard lock(mutex_);
     asking_.erase(address);
     if (status.ok() && first_views_.empty()) ++answers_;
     if (!status.ok()) last_error_ = status;
+    if (!view_) first_failures_[address] = status.code();
+    if (!view_ && status.code() == Code::kPermissionDenied) denial_ = status;
     if (!first_views_.empty()) last_error_ = {};  // or Sync() would take one server's refusal for everybody's
     changed_.notify_all();
   }
@@ -369,13 +428,17 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
 
 void Directory::Remember(const std::string& address, Time asked_at, bool answered, bool is_outranked) {
   const Source source = greeted_[address].first;  // known if it has answered
-  // Another router is no witness: it may have outlived the cluster too, or be this very process.
-  if (answered && source != Source::kRouter) {
+  // A client takes the word of a router that reaches a node. A router's own may be this very process.
+  if (answered && (source != Source::kRouter || (!in_router_ && last_health_ != Health::kCutOff))) {
     if (roll_call_) roll_call_->OnOwn();
     SetOutage({});
   }
   if (answered) currency_.OnAnswer(source, last_health_, asked_at, Now(), is_outranked);
   const bool doubts = answered && MayBeStale(last_health_);
+  if (answered && !doubts && !is_outranked && has_synced_ && !std::exchange(keeps_model_, true))
+    ReviewOutage(view_.get());
+  if (answered && source != Source::kController) last_to_answer_ = address;
+  if (!answered && last_to_answer_ == address) last_to_answer_.clear();
   if (!answered || doubts || is_outranked) {
     if (stand_in_ == address) stand_in_.clear();
   } else if (source == Source::kNode && usual_source_ == Source::kRouter) {
@@ -450,10 +513,10 @@ void Directory::DecideFirstViews() {
   }
   second_opinion_by_ = slow_seed_by_ = kNever;
   Result<View> view = first_views_.Decide();
-  const Status status = view.status();
+  Status status = view.status();
   if (status.ok()) {
     if (chooses_cluster_) security_.identity().SetFounding(view->cluster, view->ancestors);
-    Adopt(*std::move(view));
+    if (!RunsWithinMemory([&] { Adopt(*std::move(view)); })) status = Error(Code::kNoSpace, "out of memory");
   }
   currency_.SetWeighsFirstViews(false);
   const std::lock_guard lock(mutex_);
@@ -462,27 +525,28 @@ void Directory::DecideFirstViews() {
   changed_.notify_all();
 }
 
+// If memory runs out, it keeps the view that it had, and so is sent this one again.
 void Directory::Adopt(View view) {
-  seeks_without_news_ = 0;
-  if (model_serial_ == kDefaultModel || !keeps_model_) model_serial_ = view.model_serial;
-  if (view.model_serial != model_serial_) {
-    if (dropped_.ok()) lost_in_restore_ = view_ && view_->cluster != view.cluster;
-    dropped_ = Error(Code::kNotFound, "the model ", config_.model,
-                     lost_in_restore_ ? " was lost in a restore" : " was dropped",
-                     view.has_model() ? ": connect again to read the new one of that name" : "");
-    SetOutage(dropped_);
-  } else {
-    dropped_ = {};  // A restore can bring the model back.
-  }
+  if (view_ && view_->model_serial == model_serial_) lost_in_restore_ = view_->cluster != view.cluster;
+  auto encoded = view.mark() == 0 ? nullptr : std::make_shared<const EncodedView>(view);
+  // A lookup must meet the outage before another model's versions, and its own model's before the outage
+  // ends.
+  if (outage_.ok()) ReviewOutage(&view);
   Show(view);
-  encoded_view_ = view.mark() == 0 ? nullptr : std::make_shared<const EncodedView>(view);
-  const std::lock_guard lock(mutex_);
-  view_ = std::make_shared<const View>(std::move(view));
+  seeks_without_news_ = 0;
+  sweep_pace_ = {};
+  encoded_view_ = std::move(encoded);
+  {
+    const std::lock_guard lock(mutex_);
+    view_ = std::make_shared<const View>(std::move(view));
+  }
+  ReviewOutage(view_.get());
 }
 
 void Directory::Show(View view) {
-  moves_ = moved_seeds_.Move(view);
+  MovedSeeds::Moves moves = moved_seeds_.Move(view);
   listener_.OnView(view);
+  moves_ = std::move(moves);
 }
 
 // Another cluster
@@ -548,7 +612,27 @@ void Directory::Join(const ClusterId& cluster) {
 }
 
 void Directory::SetOutage(const Status& outage) {
-  if (outage.ok() && (outage_.ok() || !dropped_.ok())) return;
+  gone_ = outage;
+  ReviewOutage(view_.get());
+}
+
+Status Directory::Dropped(bool has_successor) const {
+  return Error(Code::kNotFound, "the model ", config_.model,
+               lost_in_restore_ ? " was lost in a restore" : " was dropped",
+               has_successor ? ": connect again to read the new one of that name" : "");
+}
+
+// The outage is never remembered, but follows from gone_ and the view.
+void Directory::ReviewOutage(const View* view) {
+  Status outage = gone_;
+  if (view != nullptr) {
+    if (uint32_t none = kDefaultModel; keeps_model_)
+      model_serial_.compare_exchange_strong(none, view->model_serial);
+    const uint32_t kept = model_serial_;
+    if (outage.ok() && kept != kDefaultModel && kept != view->model_serial)
+      outage = Dropped(view->has_model());
+  }
+  if (outage.code() == outage_.code() && outage.message() == outage_.message()) return;
   listener_.OnOutage(outage);
   const std::lock_guard lock(mutex_);
   outage_ = outage;

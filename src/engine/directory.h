@@ -14,6 +14,7 @@
 #include "config/cluster_config.h"
 #include "engine/cluster_judge.h"
 #include "engine/moved_seeds.h"
+#include "engine/sweep_pace.h"
 #include "engine/view_source.h"
 #include "model/caller_messages.h"
 #include "model/encoded_view.h"
@@ -59,9 +60,10 @@ class Directory final : public ViewSource {
   void Stop() { loop_->Stop(); }
 
   // Asks several sources, and waits for them: for all of them, or briefly once one has given a view. Fails if
-  // there is still no view at the timeout, or once every configured address has refused its hello.
-  // `interrupted`, if set, is polled under no lock, and ends the wait with kCancelled. A client's model is
-  // the one that has the name when the first of these ends, or else the next to have it.
+  // there is still no view at the timeout, or once the configured addresses have refused the reader.
+  // `interrupted`, if set, is polled under no lock, and ends the wait with kCancelled. From the first of
+  // these on, a client's model is the first of its name that is not in doubt, unless KeepModel() comes
+  // sooner.
   Status Sync(Duration timeout, const std::function<bool()>& interrupted = {});
   // Goes through the nodes while it is in doubt since `moment`, for a second at most. It needs a view, and
   // fails only if `interrupted`.
@@ -71,6 +73,8 @@ class Directory final : public ViewSource {
   void FetchFrom(const std::string& address) override;
   void OnNewer(const std::string& address, Duration grace) override;
   void Seek() override;
+  void SeekAnyVersion() override;
+  Status KeepModel(uint32_t serial) override;
   void FindNodes() override;
   const Currency& currency() const override { return currency_; }
   // It has a version's moment before view() shows the version.
@@ -101,6 +105,8 @@ class Directory final : public ViewSource {
   void AskSeeds();
   void Fetch(const std::string& teller, const std::shared_ptr<const View>& known);
   void SeekNow();
+  void Sweep(bool widely);
+  void Report();
   bool is_bound() const { return view_ && view_->mark() > 0; }
   bool has_lost_cluster() const { return !chooses_cluster_ && has_left_view(); }
   // Whether the identity has moved to another cluster than the view's.
@@ -108,13 +114,16 @@ class Directory final : public ViewSource {
     return is_bound() && view_->cluster != security_.identity().cluster().founding;
   }
   Status BindToModel(Time deadline, const std::function<bool()>& interrupted);
-  bool AllHaveRefused() const;  // needs mutex_
+  // These need mutex_.
+  bool AllHaveRefused() const;
+  bool IsDenied(bool is_out_of_time) const;
   std::vector<std::string> Candidates(bool widely) const;
   void Poll();
   void AskSeveral();
   size_t TakeFurtherSources(Time unanswered_since);
   bool TakeTurnAtControllers(Time unanswered_since, bool all_failed);
-  void AskNextNodes();
+  size_t NodesAtATime() const;
+  void AskNextNodes(size_t count);
   void Ask(const std::string& address);
   void OnReply(const std::string& address, Time asked_at, Result<GetViewReply> reply);
   void Remember(const std::string& address, Time asked_at, bool answered, bool is_outranked);
@@ -129,7 +138,10 @@ class Directory final : public ViewSource {
   void OnStranger(const Hello& stranger);
   void FinishRollCall();
   void Join(const ClusterId& cluster);
+  // Of the cluster.
   void SetOutage(const Status& outage);
+  Status Dropped(bool has_successor) const;
+  void ReviewOutage(const View* view);
 
   Listener& listener_;
   const ClusterConfig config_;
@@ -139,11 +151,14 @@ class Directory final : public ViewSource {
   const Source usual_source_;
   std::atomic<bool> refresh_wanted_ = false;
   std::atomic<int> seeks_wanted_ = 0;  // the one under way, and those that have come since
+  std::atomic<bool> seeks_a_number_ = false;
   std::atomic<bool> fetch_wanted_ = false;
   std::atomic<bool> find_wanted_ = false;
   CutOverPlan cut_overs_;
   Currency currency_{in_router_};
-  std::atomic<bool> keeps_model_ = in_router_;  // written by the loop's thread
+  std::atomic<bool> has_synced_ = false;
+  std::atomic<bool> lost_in_restore_ = false;
+  std::atomic<uint32_t> model_serial_ = kDefaultModel;  // once it keeps a named one, for good
 
   // The loop's thread only.
   Random random_{RandomSeed()};
@@ -153,14 +168,15 @@ class Directory final : public ViewSource {
   Time widened_at_ = Time::min();
   bool wants_better_favourite_ = false;
   bool polls_in_turn_ = false;
-  uint32_t model_serial_ = kDefaultModel;  // once there is one and it keeps_model_, for good
+  bool keeps_model_ = in_router_;          // the next that a view has
   Health last_health_ = Health::kServing;  // of the reply in hand
-  Status dropped_;                         // why the model cannot be read again
-  bool lost_in_restore_ = false;
+  Status gone_;                            // why the cluster cannot be read
+  std::string last_to_answer_;             // node or router, unless it has failed since
   const double turn_ = random_.Fraction();
   Time asked_controllers_at_ = Time::min();
   int polls_ = 0;
   size_t seeks_without_news_ = 0;
+  SweepPace sweep_pace_;
   size_t next_node_ = random_.Next();
   FirstViews first_views_;
   std::shared_ptr<const EncodedView> encoded_view_;  // view_, once it is bound
@@ -183,6 +199,8 @@ class Directory final : public ViewSource {
   Status last_error_;                                                     // the same
   // The same. Why each address refused its hello, before the first view.
   std::map<std::string, std::string> refusals_;
+  std::map<std::string, Code> first_failures_;  // the same; likewise, how each has last failed
+  Status denial_;                               // the same; the last of those that was one
 
   std::unique_ptr<EventLoop> loop_;
   RpcClient rpc_;

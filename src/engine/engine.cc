@@ -13,6 +13,8 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kOverloadMemory = 100ms;
+// A connection is no longer read once it has about 2,000 calls open, and these may all be one caller's.
+constexpr size_t kManyOpenCalls = 1000;
 constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors are left to it
 
 }  // namespace
@@ -36,7 +38,7 @@ Engine::Engine(EngineOptions options)
           .calls = Counter(&GetCounter("sheaf_engine_calls_total", "Calls made, not counting hedges.")),
           .hedges = Counter(&GetCounter("sheaf_engine_hedges_total", "Hedges of those calls."))},
       route_maker_(options_.router_name, options_.cluster.routers, RandomSeed()),
-      queue_(options_.threads) {}
+      queue_(options_.threads, options_.budget) {}
 
 Result<std::unique_ptr<EventLoop>> Engine::StartLoop(const std::string& name) const {
   SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start(name));
@@ -67,6 +69,8 @@ Status Engine::StartThreads(const Security& security) {
                   .thread = thread,
                   .most_connections = OpenFileLimit() / kFilesPerConnection / options_.threads,
                   .most_in_process = OpenFileLimit() - (OpenFileLimit() / kFilesPerConnection),
+                  .most_in_need =
+                      (kFilesPerConnection - 1) * OpenFileLimit() / kFilesPerConnection / options_.threads,
                   .all_lanes = is_busy(),
                   .in_router = is_router()},
         .security = security,
@@ -86,7 +90,7 @@ Status Engine::StartThreads(const Security& security) {
 }
 
 Engine::~Engine() {
-  std::vector<PendingLookup> queued;
+  Lookups queued;
   {
     const std::lock_guard lock(queue_mutex_);
     stopping_ = true;
@@ -119,8 +123,8 @@ Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& int
       const auto [settled, any_connected, why] = worker->progress();
       const Time now = Now();
       if (!settled && now < patient_until) continue;
-      if (!any_connected && why.code() == Code::kPermissionDenied) return why;
       if (any_connected || !only_routers) break;
+      if (settled && why.code() == Code::kPermissionDenied) return why;
       if (now >= deadline)
         return Error(Code::kUnavailable, "no router can be reached", why.ok() ? "" : ": ", why.message());
     }
@@ -159,7 +163,9 @@ ClientMetrics Engine::Metrics() const {
 void Engine::OnView(const View& view) {
   const std::lock_guard lock(routes_mutex_);
   route_maker_.SetRouters(directory_->configured_routers());
-  route_maker_.Update(view, routes_);
+  Routes next = routes_;  // in case memory runs out
+  route_maker_.Update(view, next);
+  routes_ = std::move(next);
   upkeep_->SetRoutes(routes_);
   ShareRoutes();
 }
@@ -266,6 +272,11 @@ void Engine::Release(size_t thread, size_t bytes, size_t late_bytes) {
   if (!queue_.empty()) DecideSoon(std::move(lock));
 }
 
+bool Engine::OthersWait(Time now) const {
+  return is_queue_blocked_ || IsOverloaded(now) || options_.budget->has_line() ||
+         open_calls_ >= kManyOpenCalls;
+}
+
 void Engine::OnSlowLookup(const std::string& trace) { LogWarning(trace); }
 
 std::optional<size_t> Engine::OwnThread() const {
@@ -295,10 +306,10 @@ void Engine::Decide(std::unique_lock<std::mutex> lock) {
   if (!decisions.refused.empty()) {
     refused_.Add(decisions.refused.size());
     overloaded_until_.store(now + kOverloadMemory, std::memory_order_relaxed);
-    const auto refuse = [refused = std::move(decisions.refused)] {
+    const auto refuse = [refused = std::make_shared<Lookups>(std::move(decisions.refused))] {
       const AnswerPtr overloaded =
           FailedAnswer({Code::kOverloaded, "this process has too much work in flight"});
-      for (const PendingLookup& lookup : refused)
+      for (const PendingLookup& lookup : *refused)
         lookup.cancelled() ? lookup.Cancel() : lookup.done(overloaded);
     };
     if (!loop.Post(refuse)) refuse();

@@ -29,6 +29,7 @@ struct EngineOptions {
   bool defences = true;
   bool reports_traffic = true;
   ThreadLogHook log;  // if set, takes the log lines of the engine's threads
+  std::shared_ptr<SharedBudget> budget = std::make_shared<SharedBudget>();  // so copies of these share it
 };
 
 //   Submit() -> LookupQueue -> Worker: BatchRunner -> PendingBatch -> HedgedCaller -> Links -> nodes, routers
@@ -65,6 +66,8 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   uint64_t prepared_version() const { return prepared_version_; }
   // Whether a lookup has lately been refused for overload.
   bool IsOverloaded(Time now) const { return now < overloaded_until_.load(std::memory_order_relaxed); }
+  // A router counts here the calls that it has yet to answer.
+  std::atomic<size_t>& open_calls() { return open_calls_; }
   std::vector<EventLoop*> loops() const;
   // If so, the calling thread must not destroy it.
   bool OwnsThisThread() const { return OwnThread() || EventLoop::Current() == &directory_->loop(); }
@@ -89,7 +92,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
   void Enqueue(PendingLookup lookup) override;
   void OnSlowLookup(const std::string& trace) override;
-  bool OthersWait(Time now) const override { return is_queue_blocked_ || IsOverloaded(now); }
+  bool OthersWait(Time now) const override;
 
   void MakeCancellable(PendingLookup& lookup);
   void ReviewQueue();
@@ -107,6 +110,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   std::atomic<uint64_t> prepared_version_ = 0;
   std::atomic<Time> overloaded_until_{};
   std::atomic<bool> is_queue_blocked_ = false;
+  std::atomic<size_t> open_calls_ = 0;
   SwitchQueue switches_;           // the directory's thread only
   EventLoop::Timer switch_timer_;  // the same
 

@@ -3,11 +3,14 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
+#include <memory>
 #include <optional>
 #include <unordered_map>
 #include <vector>
 
 #include "batch/lookup.h"
+#include "engine/shared_budget.h"
 
 namespace sheaf {
 
@@ -19,20 +22,25 @@ namespace sheaf {
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
 //    with each lookup that uses nearly all its time, and grows with each that does not.
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
+// 4. Queues that share a budget take turns at it.
 class LookupQueue {
  public:
   struct Dispatch {
     size_t thread = 0;
-    std::vector<PendingLookup> lookups;
+    Lookups lookups;
   };
   struct Decisions {
     std::vector<Dispatch> dispatches;
-    std::vector<PendingLookup> refused;  // or cancelled
+    Lookups refused;  // or cancelled
     Time decide_again_at = kNever;
     bool is_blocked = false;  // lookups wait because of the limit
   };
 
-  explicit LookupQueue(size_t threads);
+  explicit LookupQueue(size_t threads,
+                       std::shared_ptr<SharedBudget> budget = std::make_shared<SharedBudget>());
+  LookupQueue(const LookupQueue&) = delete;
+  LookupQueue& operator=(const LookupQueue&) = delete;
+  ~LookupQueue();
 
   // `row_bytes` are those of its answer, or 0 if its version is not known yet.
   void Add(PendingLookup lookup, size_t row_bytes);
@@ -43,7 +51,7 @@ class LookupQueue {
   // After any of the above, and at decide_again_at. `own_thread` needs no waking, so it wins while it is
   // nearly idle.
   Decisions Decide(Time now, std::optional<size_t> own_thread = std::nullopt);
-  std::vector<PendingLookup> TakeAll();
+  Lookups TakeAll();
 
   bool empty() const { return waiting_.empty(); }
   size_t least_loaded_thread() const {
@@ -51,18 +59,15 @@ class LookupQueue {
   }
 
  private:
-  struct Waiting {
-    PendingLookup lookup;
-    uint64_t turn;  // the bytes that its caller will have been served by then
-  };
-
   Duration Cycle() const;
   std::optional<size_t> ChooseThread(std::optional<size_t> own_thread) const;
   Dispatch TakeBatch(size_t thread);
-  void Shed(Time now, std::vector<PendingLookup>& refused);
+  void Shed(Time now, Lookups& refused);
   void ForgetIfEmpty();
 
-  std::vector<Waiting> waiting_;  // a heap, the earliest turn first
+  const std::shared_ptr<SharedBudget> budget_;
+  // By turn, which is the bytes that its caller will have been served by then. It needs no large block.
+  std::multimap<uint64_t, PendingLookup> waiting_;
   size_t waiting_bytes_ = 0;
   uint64_t turn_ = 0;                                  // of the last lookup to leave
   std::unordered_map<uint64_t, uint64_t> last_turns_;  // by caller

@@ -21,17 +21,17 @@ class LookupQueueTest : public testing::Test {
     PendingLookup lookup({.ids = ids_, .deadline = deadline}, now_, nullptr);
     lookup.caller = caller;
     lookup.patience = patience_;
-    queue_.Add(std::move(lookup), ids_.size() * 64);
-    return queue_.Decide(now_);
+    queue_->Add(std::move(lookup), ids_.size() * 64);
+    return queue_->Decide(now_);
   }
   void Finish(const LookupQueue::Dispatch& dispatch) {
-    queue_.Release(dispatch.thread, BytesOf(dispatch), 0);
+    queue_->Release(dispatch.thread, BytesOf(dispatch), 0);
   }
 
   Time now_ = Time() + 1h;
   Duration patience_{};
   std::vector<uint64_t> ids_ = std::vector<uint64_t>(4000);
-  LookupQueue queue_{2};
+  std::unique_ptr<LookupQueue> queue_ = std::make_unique<LookupQueue>(2);
 };
 
 TEST_F(LookupQueueTest, ALoneLookupLeavesAtOnceAndTheNextOnesWaitForEachOther) {
@@ -40,7 +40,7 @@ TEST_F(LookupQueueTest, ALoneLookupLeavesAtOnceAndTheNextOnesWaitForEachOther) {
   EXPECT_LE(leave_by, now_ + 1ms);
   EXPECT_TRUE(Offer().dispatches.empty());
 
-  const LookupQueue::Decisions later = queue_.Decide(leave_by);
+  const LookupQueue::Decisions later = queue_->Decide(leave_by);
   ASSERT_EQ(later.dispatches.size(), 1);
   EXPECT_EQ(later.dispatches[0].lookups.size(), 2);
   EXPECT_EQ(later.dispatches[0].thread, 1);
@@ -58,7 +58,7 @@ TEST_F(LookupQueueTest, AHurriedLookupShortensTheCycleOnlyByItsShare) {
   for (int i = 0; i < 9; ++i) Offer();
   patience_ = 0us;
   EXPECT_EQ(Offer().decide_again_at, now_ + 900us);
-  EXPECT_EQ(queue_.Decide(now_ + 900us).dispatches.at(0).lookups.size(), 10);
+  EXPECT_EQ(queue_->Decide(now_ + 900us).dispatches.at(0).lookups.size(), 10);
 }
 
 TEST_F(LookupQueueTest, NoLookupSpendsMuchOfItsTimeWaitingForCompany) {
@@ -72,9 +72,9 @@ TEST_F(LookupQueueTest, PatientLookupsWaitLongerOnlyWhileBatchesGatherSeveral) {
   patience_ = 500us;
   Finish(Offer().dispatches.at(0));
   for (int i = 0; i < 4; ++i) EXPECT_EQ(Offer().decide_again_at, now_ + 500us);
-  Finish(queue_.Decide(now_ += 500us).dispatches.at(0));
+  Finish(queue_->Decide(now_ += 500us).dispatches.at(0));
   EXPECT_EQ(Offer().decide_again_at, now_ + 1ms);
-  Finish(queue_.Decide(now_ += 1ms).dispatches.at(0));
+  Finish(queue_->Decide(now_ += 1ms).dispatches.at(0));
   EXPECT_EQ(Offer().decide_again_at, now_ + 500us);
 }
 
@@ -83,7 +83,7 @@ TEST_F(LookupQueueTest, AQuietCallerPassesOneThatFloods) {
   for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s, 1).dispatches, std::back_inserter(running));
   ASSERT_TRUE(Offer(1s, 2).dispatches.empty());
   Finish(running.back());
-  const std::vector<PendingLookup> next = queue_.Decide(now_).dispatches.at(0).lookups;
+  const Lookups next = queue_->Decide(now_).dispatches.at(0).lookups;
   EXPECT_EQ(std::ranges::count(next, 2, &PendingLookup::caller), 1);
 }
 
@@ -94,7 +94,7 @@ TEST_F(LookupQueueTest, WhatRunsAndWhatWaitsFollowTheMemoryLimit) {
     for (const LookupQueue::Dispatch& dispatch : Offer(1s).dispatches) running += BytesOf(dispatch);
   }
   EXPECT_LE(running, 16U << 20);
-  EXPECT_LE(BytesOf({.lookups = queue_.TakeAll()}), 16U << 20);
+  EXPECT_LE(BytesOf({.lookups = queue_->TakeAll()}), 16U << 20);
 }
 
 TEST_F(LookupQueueTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadline) {
@@ -107,7 +107,7 @@ TEST_F(LookupQueueTest, WhenNothingFinishesLookupsAreRefusedWellBeforeTheirDeadl
     refused += decisions.refused.size();
   }
   EXPECT_LT(started, 200);
-  EXPECT_EQ(started + refused + queue_.TakeAll().size(), 10'000);
+  EXPECT_EQ(started + refused + queue_->TakeAll().size(), 10'000);
 }
 
 TEST_F(LookupQueueTest, PatientLookupsAreRefusedManyAtATimeAndHardlyLater) {
@@ -123,19 +123,19 @@ TEST_F(LookupQueueTest, PatientLookupsAreRefusedManyAtATimeAndHardlyLater) {
 
 TEST_F(LookupQueueTest, AFewLookupsBehindBusyThreadsAreNotRefused) {
   for (int i = 0; i < 10; ++i, now_ += 2ms) EXPECT_TRUE(Offer().refused.empty());
-  EXPECT_TRUE(queue_.empty());
+  EXPECT_TRUE(queue_->empty());
 }
 
 TEST_F(LookupQueueTest, OneLargeLookupGetsNoOtherRefusedEvenIfSuchOnesAreAlwaysLate) {
-  queue_ = LookupQueue(1);
+  queue_ = std::make_unique<LookupQueue>(1);
   for (int i = 0; i < 10; ++i, now_ += 100ms) {
-    queue_.Add(PendingLookup({.ids = ids_, .deadline = 12ms}, now_, nullptr), size_t{20} << 20);
-    const size_t large = BytesOf(queue_.Decide(now_).dispatches.at(0));
+    queue_->Add(PendingLookup({.ids = ids_, .deadline = 12ms}, now_, nullptr), size_t{20} << 20);
+    const size_t large = BytesOf(queue_->Decide(now_).dispatches.at(0));
     now_ += 2ms;
     const LookupQueue::Decisions small = Offer();
     ASSERT_EQ(small.dispatches.size(), 1) << i;
     Finish(small.dispatches[0]);
-    queue_.Release(0, large, large);
+    queue_->Release(0, large, large);
   }
 }
 
@@ -143,7 +143,7 @@ TEST_F(LookupQueueTest, ABacklogGoesToTheFirstThreadThatHasRoom) {
   std::vector<LookupQueue::Dispatch> running;
   for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s).dispatches, std::back_inserter(running));
   Finish(*std::ranges::find(running.rbegin(), running.rend(), 1, &LookupQueue::Dispatch::thread));
-  const LookupQueue::Decisions decisions = queue_.Decide(now_);
+  const LookupQueue::Decisions decisions = queue_->Decide(now_);
   ASSERT_EQ(decisions.dispatches.size(), 1);
   EXPECT_EQ(decisions.dispatches[0].thread, 1);
 }
@@ -169,13 +169,34 @@ TEST_F(LookupQueueTest, AtTwiceTheCapacityMostOfTheCapacityIsOnTime) {
       if (batch.work_left > 0ns) return false;
       for (const PendingLookup& lookup : batch.dispatch.lookups) {
         on_time += now_ <= lookup.deadline ? 1 : 0;
-        queue_.Release(batch.dispatch.thread, lookup.admitted_bytes,
-                       lookup.IsNearlyOutOfTime(now_) ? lookup.admitted_bytes : 0);
+        queue_->Release(batch.dispatch.thread, lookup.admitted_bytes,
+                        lookup.IsNearlyOutOfTime(now_) ? lookup.admitted_bytes : 0);
       }
       return true;
     });
   }
   EXPECT_GT(on_time, 8000);
+}
+
+TEST_F(LookupQueueTest, QueuesThatShareABudgetStayWithinItAndTakeTurns) {
+  const TestMemoryLimit limit(256);
+  const auto budget = std::make_shared<SharedBudget>();
+  std::deque<LookupQueue> queues;
+  size_t in_flight = 0;
+  for (int model = 0; model < 16; ++model) {
+    LookupQueue& queue = queues.emplace_back(2, budget);
+    for (int i = 0; i < 2; ++i) queue.Add({{.deadline = 10s}, now_, nullptr}, 4 << 20);
+    for (const LookupQueue::Dispatch& dispatch : queue.Decide(now_).dispatches)
+      in_flight += BytesOf(dispatch);
+  }
+  EXPECT_EQ(in_flight >> 20, 32);
+
+  queues[0].Release(0, in_flight / 8, 0);
+  queues[0].Add({{.deadline = 10s}, now_, nullptr}, 4 << 20);
+  const LookupQueue::Decisions behind = queues[0].Decide(now_);
+  EXPECT_TRUE(behind.is_blocked);
+  EXPECT_LE(behind.decide_again_at, now_ + 1ms);
+  EXPECT_EQ(queues[4].Decide(now_).dispatches.size(), 1);
 }
 
 }  // namespace

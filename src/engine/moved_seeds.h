@@ -12,14 +12,14 @@
 namespace sheaf {
 
 // A seed's hello names its node. If the view has that node at another address, the seed may be only another
-// name for it, so the seed's address is used only while the view's fails.
+// name for it, so the seed's address is used only while it answers and the view's fails.
 class MovedSeeds {
  public:
   using Moves = std::map<std::string, std::string>;  // the seed's address, by the node's name
 
   explicit MovedSeeds(std::vector<std::string> seeds) : seeds_(std::move(seeds)) {}
 
-  void SetSeeds(std::vector<std::string> seeds) { seeds_ = std::move(seeds); }
+  void SetSeeds(std::vector<std::string> seeds);
   void OnHello(const std::string& address, const std::string& name);
   void OnFailure(const std::string& address) { failing_.insert(address); }
   void OnAnswer(const std::string& address) { failing_.erase(address); }

@@ -47,8 +47,7 @@ Status NoSuchVersion(const Routes& routes, const PendingLookup& lookup) {
 
 }  // namespace
 
-void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now,
-                         std::vector<Answered>& answered) {
+void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now, Answers& answered) {
   const VersionPtr newest = routes.Newest();
   const bool hopeless =
       (newest && std::max(lookup.exact.number, lookup.request.min_version) <= newest->number()) ||
@@ -65,21 +64,18 @@ void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now,
   parked_.push_back(std::move(lookup));
 }
 
-void ParkedLookups::Review(const Routes& routes, Time now, std::vector<Answered>& answered) {
+void ParkedLookups::Review(const Routes& routes, Time now, Answers& answered) {
   if (parked_.empty()) return;
   const Currency& currency = views_.currency();
   const bool is_unanswered = currency.IsUnanswered(now);
-  // Whoever superseded a lookup has been asked already.
-  const auto needs_search = [&](const PendingLookup& lookup) {
-    return !lookup.superseded || now - lookup.sought_since >= kAskForViewInterval;
-  };
-  if (std::ranges::any_of(parked_, needs_search) || is_unanswered) views_.Seek();
+  Seek(now);
   review_at_ = now + kAskForViewInterval;
-  for (PendingLookup& lookup : std::exchange(parked_, {})) {
+  for (auto next = parked_.begin(); next != parked_.end();) {
+    PendingLookup& lookup = *next;
     if (is_unanswered) lookup.sought_since = now;
     if (now < StopWaitingAt(lookup) && !lookup.cancelled()) {
       review_at_ = std::min(review_at_, StopWaitingAt(lookup));
-      parked_.push_back(std::move(lookup));
+      ++next;
       continue;
     }
     parked_ids_ -= lookup.request.ids.size() + kParkedOverheadIds;
@@ -89,10 +85,28 @@ void ParkedLookups::Review(const Routes& routes, Time now, std::vector<Answered>
     if (why.code() == Code::kNotFound) why = Denial(why, currency.IsInDoubtSince(lookup.arrived));
     AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(why);
     answered.push_back({std::move(lookup), std::move(answer)});
+    next = parked_.erase(next);
   }
 }
 
-std::vector<PendingLookup> ParkedLookups::TakeAll() {
+void ParkedLookups::Seek(Time now) {
+  const Currency& currency = views_.currency();
+  bool lacks_a_word = false;
+  bool only_hopes = false;
+  for (const PendingLookup& lookup : parked_) {
+    if (lookup.exact.number == 0 && lookup.request.min_version == 0) {
+      (currency.IsVouchedSince(lookup.arrived) ? only_hopes : lacks_a_word) = true;
+      continue;
+    }
+    // Whoever superseded a lookup has been asked already.
+    if (!lookup.superseded || now - lookup.sought_since >= kAskForViewInterval || currency.IsUnanswered(now))
+      return views_.Seek();
+  }
+  if (lacks_a_word) return views_.SeekAnyVersion();
+  if (only_hopes) views_.Refresh();
+}
+
+Lookups ParkedLookups::TakeAll() {
   parked_ids_ = 0;
   return std::exchange(parked_, {});
 }

@@ -13,17 +13,19 @@ class ParkedLookups {
   explicit ParkedLookups(ViewSource& views) : views_(views) {}
 
   // Moves it to `answered` if the version cannot come, or too many wait.
-  void Park(PendingLookup lookup, const Routes& routes, Time now, std::vector<Answered>& answered);
+  void Park(PendingLookup lookup, const Routes& routes, Time now, Answers& answered);
   // At review_at(), or earlier if a lookup has been cancelled.
-  void Review(const Routes& routes, Time now, std::vector<Answered>& answered);
+  void Review(const Routes& routes, Time now, Answers& answered);
   // For when the routes have changed.
-  std::vector<PendingLookup> TakeAll();
+  Lookups TakeAll();
 
   Time review_at() const { return parked_.empty() ? kNever : review_at_; }
 
  private:
+  void Seek(Time now);
+
   ViewSource& views_;
-  std::vector<PendingLookup> parked_;
+  Lookups parked_;
   size_t parked_ids_ = 0;
   Time review_at_ = kNever;
 };

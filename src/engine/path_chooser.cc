@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kConnectedRouters = 3;
 constexpr size_t kMostRouters = 48;
 constexpr int kBatchesToDecide = 16;
+constexpr Duration kExcessReviewInterval = 1s;
+constexpr int kReviewsToGiveUpExcess = 10;
 // A batch counts once more for so much in each call, so that a fleet that starts does not flood its routers.
 constexpr size_t kCallBytesPerBatch = size_t{16} << 10;
 
@@ -266,16 +268,30 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
   return known = std::make_shared<const Candidates>(std::move(made));
 }
 
+void PathChooser::Review(Time now) {
+  next_review_ = now + kExcessReviewInterval;
+  reviews_with_routers_ = AnyRouterIsUsable(now) ? reviews_with_routers_ + 1 : 0;
+  if (reviews_with_routers_ < kReviewsToGiveUpExcess) return;
+  reviews_with_routers_ = 0;
+  for (auto& [identity, known] : known_) {
+    for (const Group group : kGroups) known.called_directly[group] &= IsAffordable(*known.version, group);
+  }
+  wanted_changed_ = true;
+}
+
 std::optional<Links::Wanted> PathChooser::TakeWanted() {
   wanted_changed_ |= steering_.TakeLaneChange();
   if (!std::exchange(wanted_changed_, false)) return std::nullopt;
   Links::Wanted wanted{.some = routers_, .enough = connected_routers_};
   std::vector<PeerId> sparse;
+  has_excess_ = false;
   for (const auto& [identity, known] : known_) {
     const Plan& plan = known.version->manifest().plan;
     for (const Group group : kGroups) {
       const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
       if (!known.called_directly[group] && !for_detour) continue;
+      has_excess_ |=
+          known.called_directly[group] && !routers_.empty() && !IsAffordable(*known.version, group);
       const bool is_fallback = !for_detour && IsSparse(plan, group == Group::kLaned);
       std::vector<PeerId>& nodes = is_fallback ? sparse : wanted.all;
       for (uint32_t back = 0;
@@ -299,6 +315,9 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
   wanted.all.insert(wanted.all.end(), wanted.fallbacks.begin(), wanted.fallbacks.end());
   std::ranges::sort(wanted.all);
   connections_wanted_in_process += wanted.all.size() - std::exchange(connections_wanted_, wanted.all.size());
+  const bool is_too_much = wanted.all.size() > options_.most_in_need ||
+                           (has_excess_ && connections_wanted_in_process > options_.most_in_process);
+  if (is_too_much && !options_.in_router) wanted.ration = options_.most_in_process;
   return wanted;
 }
 

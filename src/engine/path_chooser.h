@@ -37,9 +37,11 @@ class PathChooser {
     size_t thread = 0;
     size_t most_connections = SIZE_MAX;  // that it opens only because that is cheaper than routers
     size_t most_in_process = SIZE_MAX;   // that all of the process's choosers may want, for a detour to begin
-    bool all_lanes = false;              // a busy engine uses them in turn; a quiet one keeps to one
-    bool in_router = false;              // whose callers have other routers to turn to
-    double row_weight = 1;               // above 1 where small rows stand for larger ones, as in a simulation
+    size_t most_in_need =
+        SIZE_MAX;            // with no router; beyond that, a node is dialled only when a call needs it
+    bool all_lanes = false;  // a busy engine uses them in turn; a quiet one keeps to one
+    bool in_router = false;  // whose callers have other routers to turn to
+    double row_weight = 1;   // above 1 where small rows stand for larger ones, as in a simulation
   };
 
   // From worst to best.
@@ -77,6 +79,10 @@ class PathChooser {
   bool ShouldLeaveRouters(Time now) { return options_.path == LookupPath::kAuto && !AnyRouterIsUsable(now); }
   // When a batch could be called directly, if the steering asks for a detour.
   Reach ReachOfDetour(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
+
+  // Gives up the connections that it cannot afford, once routers have been serving for a while.
+  void Review(Time now);
+  Time review_at() const { return has_excess_ ? next_review_ : kNever; }
 
   // If that has changed since it was last asked.
   std::optional<Links::Wanted> TakeWanted();
@@ -119,6 +125,9 @@ class PathChooser {
   bool wants_all_groups_ = false;
   size_t connections_wanted_ = 0;
   bool wanted_changed_ = false;
+  bool has_excess_ = false;  // it calls a group directly that is not affordable, though there are routers
+  int reviews_with_routers_ = 0;  // in a row
+  Time next_review_;
 };
 
 }  // namespace sheaf

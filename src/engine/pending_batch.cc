@@ -96,6 +96,8 @@ void PendingBatch::Address(Call& call, size_t router_turn) {
 }
 
 void PendingBatch::StartCalls(Time now) {
+  // One word is enough. Otherwise a large lookup would never end while versions come faster than its rows.
+  if (word_ == Word::kGiven && need_ == Need::kCurrent) batch_->StopAskingIfCurrent();
   for (; !unstarted_.empty() && bytes_awaited_ < kMostBytesAwaited; unstarted_.pop_back()) {
     const uint32_t number = unstarted_.back();
     Call& call = calls_[number];
@@ -201,11 +203,15 @@ bool PendingBatch::WentWell(Time now) const {
          std::ranges::all_of(entries_, is_wanted);
 }
 
-void PendingBatch::AnswerAll(Time now, std::vector<Answered>& answered) {
+void PendingBatch::AnswerAll(Time now, Answers& answered) {
   for (Entry& entry : entries_) Give(entry, batch_->AnswerOf(entry.member), now, answered);
 }
 
-void PendingBatch::Give(Entry& entry, AnswerPtr answer, Time now, std::vector<Answered>& answered) {
+void PendingBatch::Give(Entry& entry, AnswerPtr answer, Time now, Answers& answered) {
+  if (answer->status().ok() && !entry.lookup.fills_cache) {
+    if (Status kept = context_.views.KeepModel(version().manifest().id().model); !kept.ok())
+      answer = FailedAnswer(std::move(kept));
+  }
   if (entry.lookup.relayed && answer->status().ok())
     batch_->SetDelays(entry.member, DelaysOf(*this, entry, *answer, now));
   if (entry.lookup.request.timing && answer->status().ok())
@@ -231,8 +237,8 @@ void PendingBatch::EndReview(Time when) {
   has_news_ = false;
 }
 
-std::vector<PendingLookup> PendingBatch::TakeLookups() {
-  std::vector<PendingLookup> lookups;
+Lookups PendingBatch::TakeLookups() {
+  Lookups lookups;
   for (Entry& entry : std::exchange(entries_, {})) {
     if (entry.lookup.done) lookups.push_back(std::move(entry.lookup));
   }

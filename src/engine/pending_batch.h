@@ -2,6 +2,7 @@
 // thread or clock.
 #pragma once
 
+#include <bit>
 #include <list>
 #include <memory>
 #include <optional>
@@ -31,6 +32,7 @@ struct Answered {
   AnswerPtr answer;
   uint32_t member = 0;  // of its batch
 };
+using Answers = std::list<Answered>;
 
 //   Add() each lookup -> Plan() -> StartCalls() -> WentWell()? -> AnswerAll()
 //                                                      | no
@@ -87,6 +89,8 @@ class PendingBatch {
 
   // Whether it has room for the lookup, and the lookup would not suffer from the others' deadlines.
   bool Suits(const PendingLookup& lookup, Time now) const;
+  // After this, Add() keeps the lookup even if it runs out of memory.
+  void MakeRoom() { entries_.reserve(std::bit_ceil(entries_.size() + 1)); }
   const Entry& Add(PendingLookup&& lookup);
   // `patience` is what its calls offer, if their deadline allows.
   void Plan(size_t router_turn, Duration patience, Time now);
@@ -96,16 +100,16 @@ class PendingBatch {
   std::optional<PeerId> LastAwaited() const;
   // Whether every reply has come before the first review, whole and vouched for.
   bool WentWell(Time now) const;
-  void AnswerAll(Time now, std::vector<Answered>& answered);
+  void AnswerAll(Time now, Answers& answered);
   // Gives away all the lookups that it still has.
-  std::vector<PendingLookup> TakeLookups();
+  Lookups TakeLookups();
   // Those whose replicas have said so since this was last asked.
   std::vector<uint32_t> TakeCrowdedShards() { return std::exchange(crowded_shards_, {}); }
 
   // Made when it is first needed. The rest of this group is for it.
   Recovery& recovery();
   // `answer` is a failure, or comes from rows().
-  void Give(Entry& entry, AnswerPtr answer, Time now, std::vector<Answered>& answered);
+  void Give(Entry& entry, AnswerPtr answer, Time now, Answers& answered);
   // It is addressed like a call for rows, which may be changed before Ask().
   Call& AddQuestion(uint32_t shard);
   void Ask(Call& question, Time now);

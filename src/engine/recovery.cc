@@ -53,7 +53,7 @@ void Recovery::UsePart(uint32_t call, Part& part) {
 
 // What to do
 
-std::optional<Recovery::StartAgain> Recovery::Decide(Time now, std::vector<Answered>& answered) {
+std::optional<Recovery::StartAgain> Recovery::Decide(Time now, Answers& answered) {
   if (const std::optional<uint64_t> required = inquiry_.Review(now)) return StartAgain{*required};
   const std::vector<LostShard> lost = std::exchange(lost_shards_, {});
   for (const auto& [shard, refused] : lost)
@@ -104,7 +104,7 @@ bool Recovery::ShouldPlanAgain(Time now) {
          (WasRefused(/*routed=*/false, Code::kVersionUnavailable) || CallsAShardOutOfReach());
 }
 
-void Recovery::Settle(Time now, std::vector<Answered>& answered) {
+void Recovery::Settle(Time now, Answers& answered) {
   batch_.timings.stall = std::max(batch_.timings.stall, now - batch_.review_at());
   inquiry_.AskIfDue(now);
   if (now >= batch_.earliest_deadline()) {

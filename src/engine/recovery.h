@@ -33,7 +33,7 @@ class Recovery {
 
   // Moves the lookups that have nothing more to wait for to `answered`. The rest wait for the batch's next
   // review, unless they are to start again.
-  std::optional<StartAgain> Decide(Time now, std::vector<Answered>& answered);
+  std::optional<StartAgain> Decide(Time now, Answers& answered);
 
  private:
   struct LostShard {
@@ -51,7 +51,7 @@ class Recovery {
   // For a batch that every router has let down: when it could call the shards instead.
   PathChooser::Reach WayRoundRouters(Time now);
   bool ShouldPlanAgain(Time now);
-  void Settle(Time now, std::vector<Answered>& answered);
+  void Settle(Time now, Answers& answered);
   // Null if it should wait.
   AnswerPtr AnswerOf(const PendingBatch::Entry& entry, Time now);
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/thread.h"
+
 namespace sheaf {
 
 struct Worker::Parts {
@@ -18,6 +20,7 @@ struct Worker::Parts {
 Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop,
                const Options& options)
     : dozes_(options.owns_loop),
+      rank_(SchedulingRank()),
       loop_(std::move(loop)),
       log_on_loop_([this](std::string_view level, std::string_view text) {
         loop_->Post([level = std::string(level), text = std::string(text)] {
@@ -39,8 +42,8 @@ void Worker::SetRoutes(std::shared_ptr<const Routes> routes) {
   });
 }
 
-void Worker::Start(std::vector<PendingLookup> lookups) {
-  const auto waiting = std::make_shared<std::vector<PendingLookup>>(std::move(lookups));
+void Worker::Start(Lookups lookups) {
+  const auto waiting = std::make_shared<Lookups>(std::move(lookups));
   const auto cancel = [waiting] {
     for (const PendingLookup& lookup : *waiting) lookup.Cancel();
   };
@@ -52,10 +55,12 @@ void Worker::Start(std::vector<PendingLookup> lookups) {
   if (!posted) cancel();
 }
 
-bool Worker::StartHere(std::vector<PendingLookup>& lookups) {
+bool Worker::StartHere(Lookups& lookups) {
   // An asynchronous caller should not be kept for long.
   constexpr size_t kMostBytes = size_t{1} << 20;
   if (lookups.size() != 1 || lookups.front().admitted_bytes > kMostBytes) return false;
+  // While a borrower waits for its processor, no other lookup's reply is read, and no deadline fires.
+  if (!dozes_ || SchedulingRank() > rank_) return false;
   return loop_->Borrow([&] {
     if (!parts_) return Start(std::move(lookups));
     const Bytes::PoolLoan loan(*pool_);

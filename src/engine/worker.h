@@ -39,10 +39,11 @@ class Worker final : private Links::Owner {
 
   // In the order that the engine made them.
   void SetRoutes(std::shared_ptr<const Routes> routes);
-  void Start(std::vector<PendingLookup> lookups);
-  // A lone lookup's calls are sent by the calling thread, if the worker's is asleep. It then wakes only once,
-  // for the replies. No callback runs here. If this returns false, the lookup is still there.
-  bool StartHere(std::vector<PendingLookup>& lookups);
+  void Start(Lookups lookups);
+  // A lone lookup's calls are sent by the calling thread, if the worker's is asleep and has no higher
+  // priority. It then wakes only once, for the replies. No callback runs here. If this returns false, the
+  // lookup is still there.
+  bool StartHere(Lookups& lookups);
   // Some lookup has been cancelled.
   void ReviewAll() { review_.Request(*loop_); }
   // See PathChooser. The dials have begun when this returns.
@@ -66,6 +67,7 @@ class Worker final : private Links::Owner {
   void Tick();
 
   const bool dozes_;
+  const int rank_;  // the SchedulingRank() that its thread has inherited
   MergedTask review_{[this] { Review(); }};
   std::unique_ptr<EventLoop> loop_;
   const ThreadLogHook log_on_loop_;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/out_of_memory.h"
 #include "net/connection.h"
 
 namespace sheaf {
@@ -61,7 +62,8 @@ class RpcClient {
   void CallMessage(const std::string& address, uint16_t type, const Message& message, Duration timeout,
                    std::function<void(Result<Reply>)> done) {
     Call(address, type, Encode(message), timeout, [done = std::move(done)](const Result<Bytes>& reply) {
-      done(reply.ok() ? Decode<Reply>(*reply) : Result<Reply>(reply.status()));
+      done(reply.ok() ? UnlessOutOfMemory([&] { return Decode<Reply>(*reply); })
+                      : Result<Reply>(reply.status()));
     });
   }
 

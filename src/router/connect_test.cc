@@ -55,5 +55,19 @@ TEST_F(ConnectTest, StrangersDoNotHideTheOneSeedOfItsOwnCluster) {
   EXPECT_TRUE(status.ok()) << status.ToString();
 }
 
+TEST_F(ConnectTest, ADenialSpeaksOnlyForItsOwnAddress) {
+  Server denier(loop_, Security::Insecure({.role = Role::kShard}));
+  denier.Handle(kGetView, kReadRight, [](const Bytes&, const Responder& responder) {
+    responder.Fail({Code::kPermissionDenied, "another authority's"});
+  });
+  denier.AllowUnfounded({kGetView});
+  ASSERT_TRUE(denier.Listen("127.0.0.1:0").ok());
+  const FakeCluster cluster;
+  const std::string seeds = Cat("seeds = ['", denier.address(), "'");
+  EXPECT_EQ(Connect(seeds + "]\n").code(), Code::kPermissionDenied);
+  for (int i = 0; i < 20; ++i)
+    EXPECT_EQ(Connect(Cat(seeds, ", '127.0.0.1:1', '", cluster.nodes[0]->address(), "']\n")).message(), "");
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -23,7 +23,13 @@ class LastView final : public Directory::Listener {
     return view_;
   }
 
+  std::atomic<int> reports_taken = 0;
+
  private:
+  std::optional<LookupReport> TakeReport() override {
+    ++reports_taken;
+    return std::nullopt;
+  }
   void OnView(const View& view) override {
     const std::lock_guard lock(mutex_);
     view_ = view;
@@ -93,13 +99,79 @@ TEST_F(DirectoryTest, AStaleSeedDoesNotBindANewReaderToAModelThatWasDropped) {
   EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
 }
 
-TEST_F(DirectoryTest, ANewReaderThatReachesOnlyACutOffNodeKeepsToThatNodesModel) {
+TEST_F(DirectoryTest, ANewReaderThatReachesOnlyACutOffNodeKeepsToThatNodesModelOnceItHasReadIt) {
+  node_.SetView(ViewOf("remade", 1, 1, 1));
+  node_.SetHealth(Health::kCutOff);
+  Start({.seeds = {node_.address()}, .model = "remade"});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  EXPECT_TRUE(directory_->KeepModel(1).ok());
+  node_.SetView(ViewOf("remade", 2, 2, 2));
+  EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
+  EXPECT_EQ(directory_->KeepModel(2).code(), Code::kNotFound);
+}
+
+TEST_F(DirectoryTest, OneThatHasReadNothingKeepsToTheFirstModelThatIsConfirmed) {
   node_.SetView(ViewOf("remade", 1, 1, 1));
   node_.SetHealth(Health::kCutOff);
   Start({.seeds = {node_.address()}, .model = "remade"});
   ASSERT_TRUE(directory_->Sync(60s).ok());
   node_.SetView(ViewOf("remade", 2, 2, 2));
-  EXPECT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
+  node_.SetHealth(Health::kServing);
+  ASSERT_TRUE(Eventually([&] { return directory_->currency().IsVouchedSince(Time()); }));
+  EXPECT_EQ(directory_->Sync(60s).message(), "");
+  EXPECT_EQ(directory_->KeepModel(1).code(), Code::kNotFound);
+}
+
+TEST_F(DirectoryTest, AModelThatComesBackIsReadAgainThoughOnlyARouterTellsOfIt) {
+  FakeNode router("router", Role::kRouter);
+  const auto show = [&](uint32_t serial, uint64_t published) {
+    View view = ViewOf("ctr", serial, published, published);
+    view.nodes.clear();
+    router.SetView(view);
+  };
+  show(1, 1);
+  Start({.routers = {router.address()}, .model = "ctr"});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  show(kDefaultModel, 2);
+  ASSERT_TRUE(Eventually([&] { return !directory_->outage().ok(); }));
+  show(1, 3);
+  EXPECT_TRUE(Eventually([&] { return directory_->outage().ok(); }));
+}
+
+TEST_F(DirectoryTest, AClusterIsNoLongerGoneOnceItsRouterReachesANode) {
+  FakeNode router("router", Role::kRouter);
+  router.SetView(ViewOf(kDefaultModelName, kDefaultModel, 1, 1));
+  node_.SetFounding(kNew);
+  Start({.routers = {router.address()}});
+  ASSERT_TRUE(directory_->Sync(60s).ok());
+  router.refuses_views = true;
+  ASSERT_TRUE(Eventually([&] { return !directory_->outage().ok(); }));
+  router.refuses_views = false;
+  EXPECT_TRUE(Eventually([&] { return directory_->outage().ok(); }));
+}
+
+TEST_F(DirectoryTest, AClientReportsToANodeWhileNoRouterAnswers) {
+  node_.SetView(ViewOf(kDefaultModelName, kDefaultModel, 1, 1));
+  Start({.seeds = {node_.address()}, .routers = {"127.0.0.1:1"}});
+  EXPECT_TRUE(Eventually([&] { return listener_.reports_taken > 0; }));
+}
+
+TEST_F(DirectoryTest, ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds) {
+  FakeNode seed;
+  View listing = ViewOf(kDefaultModelName, kDefaultModel, 2, 2);
+  listing.models["new"] = 1;
+  seed.SetView(listing);
+  node_.SetView(listing);
+  node_.SetNamedView(ViewOf("new", 1, 2, 2));
+  const auto models = *ServedModels::Start({.cluster = {.seeds = {seed.address()}}, .router_name = "router"},
+                                           Security::Insecure({.role = Role::kRouter}));
+  ASSERT_TRUE(models->default_model().engine.directory().Sync(60s).ok());
+  seed.refuses_views = true;
+  for (const Time give_up = Now() + 60s; !models->AnswerView({.model = "new"}).ok();
+       std::this_thread::sleep_for(10ms)) {
+    ASSERT_LT(Now(), give_up);
+    models->Follow();
+  }
 }
 
 // A slow machine only raises the bound.

@@ -9,7 +9,6 @@ namespace sheaf {
 namespace {
 
 constexpr int kNiceness = 10;
-constexpr size_t kMostListedIds = 500'000;
 constexpr size_t kMostWatchers = 20'000;
 constexpr Duration kLeastTurn = 1ms;
 constexpr Duration kFarthestTurn = 10s;
@@ -36,18 +35,23 @@ void HotListService::Watch(const WatchHotLists& request, const Responder& respon
       [this, request, responder] { OnWatch({request, responder, Now() + WatchHotLists::kLongestHold}); });
 }
 
-void HotListService::FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security) {
+void HotListService::FillCacheLikeAnotherRouter(FirstFills& fills, const Security& security) {
   const std::shared_ptr<const View> view = engine_.directory().view();
   if (!view || view->versions.empty()) return;
   std::vector<NodeInfo> others = view->routers;
-  std::erase_if(others, [&](const NodeInfo& router) { return router.name == own_name; });
+  std::erase_if(others, [&](const NodeInfo& router) {
+    return router.name == fills.own_name || fills.silent.contains(router.name);
+  });
   std::ranges::sort(others, {},
                     [seed = RandomSeed()](const NodeInfo& router) { return Checksum(router.name, seed); });
   others.resize(std::min(others.size(), kRoutersToAsk));
   BlockingRpc rpc(security, {.expected = AnyOf(Role::kRouter)});
   for (const NodeInfo& router : others) {
+    const Time asked_at = Now();
+    if (asked_at >= fills.until) return;
     Result<HotList> list =
         rpc.CallMessage<HotList>(router.address, kGetOwnHotList, GetOwnHotList{view->model}, kAskTimeout);
+    if (!list.ok() && Now() - asked_at >= kAskTimeout) fills.silent.insert(router.name);
     if (list.ok() && list->Validate().ok() && !list->ids.empty())
       return engine_.cache_upkeep().FillFrom(*std::move(list), kLongestFirstFill);
   }
@@ -76,7 +80,7 @@ void HotListService::OnSample(LookupSample sample, const Responder& responder) {
 void HotListService::OnWatch(Watcher watcher) {
   const std::shared_ptr<const View> view = engine_.directory().view();
   if (const VersionView* newest = view ? view->Newest() : nullptr)
-    lists_.Reserve(std::min(RowsThatFit(newest->manifest, watcher.request.cache_bytes), kMostListedIds));
+    lists_.Reserve(RowsToLearn(newest->manifest, watcher.request.cache_bytes, /*for_router=*/false));
   const bool is_new =
       watcher.request.steady_stamp == 0 && watcher.request.wants_steady && lists_.steady()->stamp != 0;
   if (is_new || watcher.request.surges_stamp != lists_.surges()->stamp || watchers_.size() == kMostWatchers)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "engine/engine.h"
 #include "engine/hot_list_keeper.h"
@@ -25,9 +26,15 @@ class HotListService {
   // For the connections that bring those.
   EventLoop& loop() { return loop_; }
 
+  // What all the models of a router share as it starts.
+  struct FirstFills {
+    std::string own_name;
+    Time until;
+    std::set<std::string> silent;  // routers, by name
+  };
   // For a router that has just started, and would take minutes to learn a large cache's worth. It waits for
   // the fill. With no other router that answers, it does nothing.
-  void FillCacheLikeAnotherRouter(const std::string& own_name, const Security& security);
+  void FillCacheLikeAnotherRouter(FirstFills& fills, const Security& security);
 
   // Until this model has samples of its own, its clients and its cache get the other's steady lists.
   void TakeAfter(const HotListService& predecessor);

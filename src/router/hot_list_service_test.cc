@@ -134,5 +134,21 @@ TEST(HotListService, ANewRouterStartsWithAnothersCache) {
   }));
 }
 
+TEST(FirstFillTest, ARouterThatWasSilentForOneModelIsNotAskedForTheNext) {
+  EventLoop loop("silent");
+  std::vector<Fd> ungreeted;
+  const auto silent =
+      *Listener::Open(loop, "127.0.0.1:0", [&](Fd socket) { ungreeted.push_back(std::move(socket)); });
+  FakeCluster cluster;
+  cluster.List({"silent", silent->address()});
+  const Security security = Security::Insecure({.role = Role::kRouter});
+  const auto model = *ServedModel::Start(
+      {.cluster = {.seeds = {cluster.nodes[0]->address()}}, .router_name = "new"}, security, kDefaultModel);
+  ASSERT_TRUE(model->engine.WaitUntilReady(60s).ok());
+  HotListService::FirstFills fills{.own_name = "new", .until = kNever};
+  for (int i = 0; i < 3; ++i) model->hot_lists.FillCacheLikeAnotherRouter(fills, security);
+  loop.Call([&] { EXPECT_LE(ungreeted.size(), 1); });
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -6,6 +6,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/test_memory_limit.h"
 #include "client/describe.h"
 #include "model/refusals.h"
 #include "net/rpc_client.h"
@@ -891,6 +892,20 @@ TEST(Routers, LoadSpreadsOverAllReplicasAndOverTwoWhenOneStops) {
   EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(25)));
   cluster.ReplicasOf(0)[0].reset();
   EXPECT_THAT(ids_served_by_each(), Each(testing::Gt(25)));
+}
+
+TEST(RouterMemoryTest, ACallThatDoesNotFitIsRefusedAndASmallOneIsAnswered) {
+  FakeCluster cluster;
+  cluster.SetCacheBytes(0);
+  const std::unique_ptr<Client> client = cluster.Connect({.path = LookupPath::kRouters, .cache_bytes = 0});
+  Query large({{"b", Range(0, 16'000)}});
+  {
+    const TestMemoryLimit limit(256, 238);
+    EXPECT_EQ(large.Ask(*client).status().code(), Code::kOverloaded);
+    EXPECT_EQ(cluster.Total(&FakeNode::ids_asked), 0);
+    EXPECT_TRUE(Query({{"b", {1}}}).Ask(*client).ok());
+  }
+  EXPECT_TRUE(large.Ask(*client).ok());
 }
 
 }  // namespace

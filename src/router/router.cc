@@ -7,6 +7,7 @@
 #include "net/vitals.h"
 #include "protocol/leader_notice.h"
 #include "protocol/node_messages.h"
+#include "router/relay_memory.h"
 
 namespace sheaf {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kHeartbeatInterval = 1s;
 constexpr Duration kHealthInterval = 50ms;
 constexpr Duration kLongestWaitForModel = 500ms;
+constexpr Duration kLongestFirstFills = 15s;
 constexpr Duration kListRetryInterval = 5ms;
 
 Result<Bytes> ReplyTo(const ServedModel& model, ByteSpan payload, const Answer& answer) {
@@ -138,8 +140,8 @@ Status Router::WaitUntilConnected(Duration timeout) {
 }
 
 void Router::FillCache(const std::string& own_name) {
-  models_->ForEach(
-      [&](ServedModel& model) { model.hot_lists.FillCacheLikeAnotherRouter(own_name, security_); });
+  HotListService::FirstFills fills{.own_name = own_name, .until = Now() + kLongestFirstFills};
+  models_->ForEach([&](ServedModel& model) { model.hot_lists.FillCacheLikeAnotherRouter(fills, security_); });
 }
 
 std::vector<std::shared_ptr<const View>> Router::Views() {
@@ -212,8 +214,13 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   lookup.caller = responder.connection_id();
   lookup.patience = header.patience_us * 1us;
   if (header.is_a_read()) model.reads.Note();
+  ++model.engine.open_calls();
+  auto memory = std::make_shared<RelayMemory>();
+  lookup.memory = memory.get();
   Submit(model, vouches, std::move(lookup),
-         [this, &model, payload = std::move(payload), responder](const Answer& answer) {
+         [this, &model, payload = std::move(payload), memory = std::move(memory),
+          responder](const Answer& answer) {
+           --model.engine.open_calls();
            if (answer.status().code() == Code::kOverloaded) security_.identity().NoteOverload();
            Result<Bytes> reply = UnlessOutOfMemory([&] { return ReplyTo(model, payload, answer); });
            responder.Finish(std::move(reply));

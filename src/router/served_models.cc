@@ -93,6 +93,13 @@ bool ServedModels::Match(const View& view) {
     const std::lock_guard lock(mutex_);
     named_.push_back(*std::move(model));
   }
+  // The configured addresses may all have been replaced since the router started.
+  for (const std::unique_ptr<ServedModel>& model : named_) {
+    Directory& directory = model->engine.directory();
+    if (!view.nodes.empty() && directory.currency().IsUnanswered(Now()) &&
+        !default_->engine.currency().IsCutOff(Now()))
+      directory.FetchFrom(view.nodes[random_.Below(view.nodes.size())].address);
+  }
   if (named_.size() != view.models.size()) return false;
   matched_through_ = std::max(view.published, view.mark());
   return true;

@@ -102,6 +102,7 @@ class ServedModels {
   uint64_t matched_through_ = 0;  // the highest number of the last view whose models all had engines
   Uid cluster_;                   // of the named models
   Time retry_at_;                 // after an engine could not start
+  Random random_{RandomSeed()};
   std::shared_mutex mutex_;
   std::vector<std::unique_ptr<ServedModel>> named_;  // guarded by mutex_; changed only by Follow()
   std::vector<uint32_t> dropped_;                    // serials, oldest first; likewise

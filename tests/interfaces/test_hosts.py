@@ -198,3 +198,24 @@ def test_a_lost_peer_goes_to_the_logger_and_the_metrics_alone(
             run(own.program, "cluster", "start", "--dir", own.folder, name)
             wait_until(lambda: logged("is back"))
     assert name not in capfd.readouterr().err
+
+
+def test_a_full_heap_outlasts_many_waiting_lookups_and_a_large_caches_cut_over(tmp_path: Path) -> None:
+    host = build(
+        tmp_path / "host", "-std=c++20", Path(__file__).with_name("full_heap_host.cc"), compiler="c++"
+    )
+    rows = np.ones((30_000, 16), np.float32)
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--no-cache") as own:
+        sheaf.publish(own, {"t": rows})
+        assert output_of(host, own.folder, "waiting") == ""
+        with subprocess.Popen(
+            [host, own.folder, "cache"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as ranker:
+            try:
+                assert ranker.stdout
+                ranker.stdout.readline()
+                sheaf.publish(own, {"t": -rows})
+                ranker.communicate(b"\n", timeout=PATIENCE_S)
+                assert ranker.returncode == 0
+            finally:
+                ranker.kill()

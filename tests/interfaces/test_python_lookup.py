@@ -6,6 +6,7 @@ import threading
 import time
 import types
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import ml_dtypes
@@ -16,7 +17,7 @@ import torch
 import sheaf
 from sheaf import RowStatus
 from sheaf._inbox import current_inbox
-from tests.interfaces.support import DEADLINE_MS, Cluster, paused
+from tests.interfaces.support import DEADLINE_MS, Cluster, paused, running_cluster
 
 ROWS = 1000
 DTYPES = {"f32": np.float32, "f16": np.float16, "bf16": ml_dtypes.bfloat16, "i8": np.int8, "u8": np.uint8}
@@ -415,3 +416,29 @@ def test_tensors_gives_each_features_memory_in_order(
     result = client.lookup(sheaf.Jagged(names, range(len(names)), [1] * len(names)), deadline_ms=DEADLINE_MS)
     each = map(result.tensor, range(len(names)))
     assert [(t.data_ptr(), t.dtype) for t in result.tensors()] == [(t.data_ptr(), t.dtype) for t in each]
+
+
+def test_many_patient_lookups_of_a_silent_shard_leave_room_for_others(tmp_path: Path) -> None:
+    async def read_behind_many(client: sheaf.Client, silent_id: int, live_id: int) -> bool:
+        waiting = []
+        for _ in range(3000):
+            waiting.append(
+                asyncio.create_task(client.lookup_async({"t": [silent_id]}, deadline_ms=3_600_000))
+            )
+            await asyncio.sleep(0.002)  # so that each is a call of its own
+        try:
+            return (await client.lookup_async({"t": [live_id]}, deadline_ms=6 * DEADLINE_MS)).complete
+        finally:
+            client.close()
+            await asyncio.gather(*waiting, return_exceptions=True)
+
+    with running_cluster(tmp_path / "cluster", "--shards", 2, "--routers", 1, "--no-cache") as own:
+        sheaf.publish(own, {"t": np.ones((ROWS, 1), np.float32)})
+        with (
+            sheaf.Client(own, path="routers", cache_bytes=0) as client,
+            sheaf.Client(own, path="direct", cache_bytes=0) as direct,
+            own.shard_paused(0),
+        ):
+            found = direct.lookup({"t": range(100)}, deadline_ms=DEADLINE_MS, allow_partial=True).found("t")
+            assert found.any() != found.all()
+            assert asyncio.run(read_behind_many(client, int(found.argmin()), int(found.argmax())))

@@ -24,12 +24,15 @@ inline std::string FakeRow(uint64_t version, std::string_view table, uint64_t id
 
 class FakeNode {
  public:
-  explicit FakeNode(std::string name = {})
-      : security_(Security::Insecure({.role = Role::kShard, .name = std::move(name)})) {
+  explicit FakeNode(std::string name = {}, Role role = Role::kShard)
+      : security_(Security::Insecure({.role = role, .name = std::move(name)})) {
     server_.Handle(kShardCall, kReadRight,
                    [this](const Bytes& call, const Responder& responder) { OnCall(call, responder); });
-    server_.Handle(kGetView, kReadRight, [this](const Bytes&, const Responder& responder) {
+    server_.Handle(kGetView, kReadRight, [this](const Bytes& request, const Responder& responder) {
       ++views_asked;
+      if (refuses_views) return responder.Fail({Code::kUnavailable, "told to refuse"});
+      if (named_ && Decode<GetViewRequest>(request)->model == named_->model)
+        return responder.Reply(GetViewReply{.view = named_});
       responder.Reply(GetViewReply{.view = shown_, .cut_overs = cut_overs_});
     });
     server_.AllowUnfounded({kGetView});
@@ -42,6 +45,10 @@ class FakeNode {
       view_ = view;
       if (hears_news) shown_ = view;
     });
+  }
+  // Only for readers of that model.
+  void SetNamedView(const View& view) {
+    loop_.Call([&] { named_ = view; });
   }
   // It requires none of these versions.
   void SetCutOvers(const CutOverTimes& times) {
@@ -65,6 +72,7 @@ class FakeNode {
 
   std::atomic<bool> hears_news = true;  // if not, it serves new versions without telling of them
   std::atomic<bool> refuses = false;
+  std::atomic<bool> refuses_views = false;
   std::atomic<bool> answers_for_another_version = false;
   std::atomic<size_t> ids_asked = 0;
   std::atomic<size_t> views_asked = 0;
@@ -108,6 +116,7 @@ class FakeNode {
 
   View view_;
   View shown_;
+  std::optional<View> named_;
   CutOverTimes cut_overs_;
   uint64_t held_version_ = 0;
   EventLoop loop_{"fake-node"};

@@ -1,0 +1,47 @@
+// Which callers may send their own calls.
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <thread>
+
+#include "base/one_shot.h"
+#include "router/fake_cluster.h"
+
+namespace sheaf {
+namespace {
+
+struct Planner final : AnswerMemory {
+  Status Reserve(size_t /*row_bytes*/) override {
+    thread = std::this_thread::get_id();
+    return {};
+  }
+
+  std::thread::id thread;
+};
+
+bool IsLentTheLoop(Engine& engine) {
+  std::this_thread::sleep_for(1ms);  // for the loop to fall asleep
+  Planner planner;
+  OneShot ended;
+  PendingLookup lookup({.deadline = 60s}, Now(), [&](const AnswerPtr&) { ended.Fire(); });
+  lookup.memory = &planner;
+  engine.Submit(std::move(lookup));
+  ended.Wait();
+  return planner.thread == std::this_thread::get_id();
+}
+
+TEST(LendingTest, ALoopIsLentToNoThreadOfLowerPriority) {
+  const FakeCluster cluster;
+  const auto engine =
+      *Engine::Start({.cluster = {.seeds = {cluster.nodes[0]->address()}}}, Security::Insecure());
+  ASSERT_TRUE(engine->WaitUntilReady(60s).ok());
+  for (const Time give_up = Now() + 60s; !IsLentTheLoop(*engine);) ASSERT_LT(Now(), give_up);
+  std::thread([&] {
+    const sched_param none{};
+    ASSERT_EQ(sched_setscheduler(0, SCHED_IDLE, &none), 0);
+    for (int i = 0; i < 5; ++i) EXPECT_FALSE(IsLentTheLoop(*engine));
+  }).join();
+}
+
+}  // namespace
+}  // namespace sheaf
