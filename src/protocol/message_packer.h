@@ -12,8 +12,9 @@ namespace sheaf {
 
 class MessagePacker {
  public:
-  MessagePacker(Uid draft, uint32_t shard, Uid upload, std::optional<uint32_t> part)
-      : next_{.draft = draft, .shard = shard, .upload = upload, .part = part} {}
+  MessagePacker(Uid draft, uint32_t shard, Uid upload, std::optional<uint32_t> part,
+                std::optional<Ticket> opened = std::nullopt)
+      : next_{.draft = draft, .shard = shard, .upload = upload, .part = part, .opened = opened} {}
 
   // An encoded WriteRows, and then an encoded FinishUpload. Each serves all the holders of the shard.
   Bytes PackRows(const std::vector<RecordBatch>& batches);

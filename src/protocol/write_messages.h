@@ -17,6 +17,7 @@
 
 #include "base/codec.h"
 #include "model/records.h"
+#include "protocol/catalog.h"
 
 namespace sheaf {
 
@@ -31,7 +32,8 @@ struct WriteRows {
   uint64_t sequence = 0;  // from 0, for each shard of an upload
   std::vector<RecordBatch> batches;
   std::optional<uint32_t> part;  // so that a node counts the memory of a part that is written again only once
-  SHEAF_FIELDS(draft, shard, upload, sequence, batches, part)
+  std::optional<Ticket> opened;  // as in a Part, so that a node can tell an attempt that can no longer count
+  SHEAF_FIELDS(draft, shard, upload, sequence, batches, part, opened)
 };
 
 // The writer's own account of what it sent. The seal fails unless what arrived matches it.

@@ -28,14 +28,9 @@ void CatchUp::OnReturned() {
 
 void CatchUp::Review() {
   if (!has_returned_) return;
-  const Catalog& catalog = catalogs_.known();
   const std::vector<Gap> gaps = FindGaps();
   std::erase_if(peers_without_, [&](const auto& entry) {
-    return std::ranges::none_of(gaps, [&](const Gap& gap) { return gap.duty.key == entry.first; });
-  });
-  std::erase_if(arriving_, [&](uint64_t serial) {
-    return std::ranges::none_of(gaps,
-                                [&](const Gap& gap) { return SerialOf(gap.duty.key.version) == serial; });
+    return std::ranges::none_of(gaps, [&](const Gap& gap) { return gap.question() == entry.first; });
   });
   std::erase_if(old_drafts_, [&](const auto& old) { return HasRegained(old.first, old.second, gaps); });
 
@@ -50,10 +45,7 @@ void CatchUp::Review() {
         Error(Code::kUnavailable, "it may lack rows of the open draft ", old_drafts_.begin()->first.version);
   } else {
     verdict_ = {};
-    has_caught_up_ = true;
   }
-  if (!has_caught_up_) return;
-  for (const DraftRecord& draft : catalog.drafts) arriving_.insert(SerialOf(draft.id));
 }
 
 std::vector<CatchUp::Gap> CatchUp::FindGaps() const {
@@ -67,12 +59,7 @@ std::vector<CatchUp::Gap> CatchUp::FindGaps() const {
 
 bool CatchUp::IsExcused(const Gap& gap) const {
   const Catalog& catalog = catalogs_.known();
-  const CopyKey& key = gap.duty.key;
-  if (gap.report.state != CopyState::kFailed && arriving_.contains(SerialOf(key.version))) return true;
-  // A node that has no room to park a copy stays among its holders.
-  if (gap.report.error.code() == Code::kNoSpace && !Lists(catalog.replicas[key.shard], context_.name()))
-    return true;
-  const auto without = peers_without_.find(key);
+  const auto without = peers_without_.find(gap.question());
   return std::ranges::all_of(PeerNamesFor(catalog, gap.duty, context_.name()), [&](const std::string& peer) {
     return without != peers_without_.end() && without->second.contains(peer);
   });
@@ -92,18 +79,19 @@ bool CatchUp::HasRegained(const DraftKey& key, const OldDraft& old, const std::v
   });
 }
 
-// An unfinished attempt at a part that another has finished is taken for dead.
+// An unfinished attempt may yet count, until the catalog has one at its part that was opened later.
 Uploads CatchUp::LackedUploads(const DraftKey& key, const OldDraft& old, const std::string& peer) const {
   const Uploads own = intake_.ListUploads(key);
   Uploads lacked = old.peers_uploads.at(peer);
-  std::set<uint32_t> finished_parts;
-  for (const auto& [upload, progress] : lacked) {
-    if (progress.finished && progress.part) finished_parts.insert(*progress.part);
-  }
+  const auto& parts = catalogs_.known().FindDraft(key.version)->parts;
+  const auto is_dead = [&](const UploadProgress& attempt) {
+    const auto standing = attempt.part ? parts.find(*attempt.part) : parts.end();
+    return standing != parts.end() && attempt.opened && *attempt.opened < standing->second.opened;
+  };
   std::erase_if(lacked, [&](const auto& entry) {
     const auto& [upload, progress] = entry;
     return !old.missed.contains(upload) || (own.contains(upload) && own.at(upload).finished) ||
-           (!progress.finished && progress.part && finished_parts.contains(*progress.part));
+           (!progress.finished && is_dead(progress));
   });
   return lacked;
 }
@@ -111,10 +99,10 @@ Uploads CatchUp::LackedUploads(const DraftKey& key, const OldDraft& old, const s
 void CatchUp::KeepAsking() {
   Review();
   for (const Gap& gap : FindGaps()) {
-    if (arriving_.contains(SerialOf(gap.duty.key.version)) && gap.report.state != CopyState::kFailed)
+    if (gap.duty.draft != nullptr && !old_drafts_.contains({gap.duty.draft->id, gap.duty.key.shard}))
       continue;
     for (const std::string& peer : PeerNamesFor(catalogs_.known(), gap.duty, context_.name()))
-      AskForCopy(gap.duty.key, peer);
+      AskForCopy(gap.question(), peer);
   }
   for (const auto& [key, old] : old_drafts_) {
     for (const std::string& peer :
@@ -124,10 +112,11 @@ void CatchUp::KeepAsking() {
   context_.host.After(kAskInterval, [this] { KeepAsking(); });
 }
 
-void CatchUp::AskForCopy(const CopyKey& key, const std::string& peer) {
-  Ask(peer, kFindCopy, key, Encode(FindCopy{key}), [this, key, peer](const Result<Bytes>& offer) {
-    if (offer.ok()) peers_without_[key].erase(peer);
-    if (offer.status().code() == Code::kNotFound) peers_without_[key].insert(peer);
+void CatchUp::AskForCopy(const Question& question, const std::string& peer) {
+  const CopyKey& key = question.first;
+  Ask(peer, kFindCopy, key, Encode(FindCopy{key}), [this, question, peer](const Result<Bytes>& offer) {
+    if (offer.ok()) peers_without_[question].erase(peer);
+    if (offer.status().code() == Code::kNotFound) peers_without_[question].insert(peer);
   });
 }
 

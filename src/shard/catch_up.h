@@ -14,10 +14,8 @@
 namespace sheaf {
 
 // It has caught up when it holds its copies of all retained versions, and has the rows of the drafts that
-// were open when it returned. What no peer can supply is excused. A silent peer may be able to, until a
+// were open when it returned. Only what no peer can supply is excused. A silent peer may be able to, until a
 // leader says that it is absent.
-//
-// From then on, a version whose draft it has seen is on its way, and counts against it only if it fails.
 class CatchUp {
  public:
   CatchUp(NodeContext& context, const CatalogKeeper& catalogs, const ControllerLink& link,
@@ -39,9 +37,13 @@ class CatchUp {
     std::map<std::string, Uploads> peers_uploads;  // as each last said
     std::set<Uid> missed;                          // the uploads that a peer had begun before this node
   };
+  // A copy, and whether it is published. A peer that lacked a candidate may have sealed it since.
+  using Question = std::pair<CopyKey, bool>;
   struct Gap {
     Duty duty;
     CopyReport report;
+
+    Question question() const { return {duty.key, duty.draft == nullptr}; }
   };
 
   std::vector<Gap> FindGaps() const;
@@ -50,7 +52,7 @@ class CatchUp {
   Uploads LackedUploads(const DraftKey& key, const OldDraft& old, const std::string& peer) const;
 
   void KeepAsking();
-  void AskForCopy(const CopyKey& key, const std::string& peer);
+  void AskForCopy(const Question& question, const std::string& peer);
   void AskForUploads(const DraftKey& key, const std::string& peer);
   void OnUploads(const DraftKey& key, const std::string& peer, const Uploads& uploads);
   void Ask(const std::string& peer, uint16_t type, const CopyKey& key, Bytes request, ReplyTask done);
@@ -62,11 +64,9 @@ class CatchUp {
   DraftIntake& intake_;
 
   bool has_returned_ = false;
-  bool has_caught_up_ = false;  // at some time
   Status verdict_{Code::kUnavailable, "it is starting"};
-  std::map<CopyKey, std::set<std::string>> peers_without_;       // for each copy that it lacks
+  std::map<Question, std::set<std::string>> peers_without_;      // for each copy that it lacks
   std::map<DraftKey, OldDraft> old_drafts_;                      // until it has regained their rows
-  std::set<uint64_t> arriving_;                                  // the serials of the versions on their way
   std::set<std::tuple<std::string, uint16_t, CopyKey>> asking_;  // questions in flight
 };
 

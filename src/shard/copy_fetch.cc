@@ -77,6 +77,7 @@ void CopyFetch::Ask(size_t peer, uint32_t attempt) {
 
 void CopyFetch::OnAnswer(size_t peer, uint32_t attempt, const Result<CopyOffer>& offer) {
   if (transferring_ || finished_) return;
+  if (cancelled_) return Finish(Cancelled());
   const Status status = offer.ok() ? Check(*offer) : offer.status();
   if (attempt == 0) ++peers_tried_;
   if (status.ok() && (!best_offer_ || offer->lacked_bases < best_offer_->lacked_bases)) {
@@ -137,8 +138,10 @@ void CopyFetch::AddScan(const CopyTable& table, const CopyHandle& base) {
 
 std::vector<ExpectedTable> CopyFetch::PlanTransfer(const CopyOffer& offer) {
   const CopyHandle base = store_.Find({offer.base, key_.shard});
-  spec_ = {
-      .key = key_, .number = request_.manifest.number, .draft = draft_, .note = NoteFor(request_.manifest)};
+  spec_ = {.key = key_,
+           .number = request_.manifest.number,
+           .draft = draft_,
+           .note = offer.shows_survival ? NoteFor(request_.manifest) : NoteForRemade(request_.manifest)};
 
   std::vector<ExpectedTable> changed;
   for (const CopyTable& table : offer.tables) {

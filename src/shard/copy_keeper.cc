@@ -33,6 +33,12 @@ bool IsOver(const Catalog& catalog, std::string_view node, const CopyKey& key) {
   return catalog.FindVersion(key.version) == nullptr && MayDropCopy(catalog, node, key.version, key.shard);
 }
 
+bool HoldsDraft(const Catalog& catalog, std::string_view node) {
+  return std::ranges::any_of(catalog.drafts, [&](const DraftRecord& draft) {
+    return std::ranges::any_of(draft.holders, [&](const auto& holders) { return Lists(holders, node); });
+  });
+}
+
 // Whether the failure is this node's own, rather than something that it missed.
 bool IsReportable(const Status& failure) {
   return failure.code() == Code::kNoSpace || failure.code() == Code::kIoError;
@@ -61,7 +67,7 @@ CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, const Cont
       intake_(intake),
       store_(store),
       on_change_(std::move(on_change)),
-      gate_(context, catalogs, std::bind_front(&CopyKeeper::IsHeld, this), on_change_),
+      gate_(context, catalogs, std::bind_front(&CopyKeeper::HasSurvived, this), on_change_),
       loaded_at_(context.host.Now()),
       unserved_(store.ListUnserved()) {
   for (const CopyKey& key : keys) Hold(*store.Find(key));
@@ -89,6 +95,7 @@ void CopyKeeper::Reconcile() {
     Effort& effort = efforts_[duty.key];
     effort.shard = {duty.record->manifest.model, duty.key.shard};
     effort.draft = duty.draft == nullptr ? std::nullopt : std::optional(duty.draft->id);
+    effort.is_older = duty.draft == nullptr && !catalogs_.known().IsCurrent(*duty.record);
     progress_.try_emplace(effort.shard);
     Pursue(duty, effort, /*may_fetch=*/!claimed_shards.contains(duty.key.shard));
     if (effort.fetch != nullptr && effort.retry_pause == Duration()) claimed_shards.insert(duty.key.shard);
@@ -101,9 +108,7 @@ void CopyKeeper::ReviewProgress() {
   for (const auto& [key, effort] : efforts_) lacked.insert(effort.shard);
   std::erase_if(progress_, [&](const auto& entry) { return !lacked.contains(entry.first); });
   for (auto& [shard, progress] : progress_) {
-    const VersionRecord* current = catalogs_.known().Current(shard.first);
-    if (current == nullptr || !efforts_.contains({current->manifest.identity, shard.second}))
-      progress.set_outrun(false);
+    if (EffortForCurrent(shard) == nullptr) progress.set_outrun(false);
   }
   WatchProgress();
 }
@@ -125,7 +130,7 @@ void CopyKeeper::CountProgress() {
     any_fetch_advanced = any_fetch_advanced || fetches;
   }
   for (const auto& [key, effort] : efforts_) {
-    const bool queues = any_fetch_advanced && effort.retry_pause == Duration() && !HasTransferSlot(key.shard);
+    const bool queues = any_fetch_advanced && effort.retry_pause == Duration() && !HasTransferSlot(effort);
     if (queues || (effort.draft && intake_.IsGettingParts({*effort.draft, key.shard})))
       progress_.at(effort.shard).Advance();
   }
@@ -195,6 +200,7 @@ void CopyKeeper::DropUnwanted() {
   const Catalog& known = catalogs_.known();
   const std::set<CopyKey> on_disk = CopiesOnDisk();
   gate_.Review(on_disk);
+  std::erase_if(unloaded_, [&](const CopyKey& key) { return !on_disk.contains(key); });
   bool awaits_catalog = false;
   for (const CopyKey& key : on_disk) {
     if (IsFoothold(key)) continue;
@@ -205,11 +211,13 @@ void CopyKeeper::DropUnwanted() {
     const bool is_stored = MayDropCopy(catalogs_.stored(), context_.name(), key.version, key.shard);
     const bool is_over = IsOver(known, context_.name(), key);
     awaits_catalog = awaits_catalog || !is_stored;
-    if (!gate_.Allows(key)) continue;
-    if (is_stored || (is_over && catalogs_.disk_full())) {
+    if (!gate_.Allows(key)) {
+      // The draft may be the rebuild that makes up for the lost successor.
+      if (is_over && is_stored && HoldsDraft(known, context_.name())) Unload(key);
+    } else if (is_stored || (is_over && catalogs_.disk_full())) {
       Drop(key);
-    } else if (is_over && catalogs_.cannot_store() && held_.erase(key) > 0) {
-      ChangeStore([&store = store_, key] { store.Unload(key); }, [] {});
+    } else if (is_over && catalogs_.cannot_store()) {
+      Unload(key);
     }
   }
   if (awaits_catalog) catalogs_.StoreNow();
@@ -234,6 +242,12 @@ void CopyKeeper::Drop(const CopyKey& key) {
   held_.erase(key);
   dropping_.insert(key);
   ChangeStore([&store = store_, key] { store.Drop(key); }, [this, key] { dropping_.erase(key); });
+}
+
+void CopyKeeper::Unload(const CopyKey& key) {
+  if (held_.erase(key) == 0) return;
+  unloaded_.insert(key);
+  ChangeStore([&store = store_, key] { store.Unload(key); }, [] {});
 }
 
 void CopyKeeper::ChangeStore(std::function<void()> change, std::function<void()> done) {
@@ -272,7 +286,9 @@ void CopyKeeper::TendUnserved() {
 std::vector<CopyKey> CopyKeeper::WorthReloading() const {
   std::vector<CopyKey> keys;
   for (const auto& [key, entry] : unserved_.copies) {
-    if (catalogs_.cannot_store() && IsOver(catalogs_.known(), context_.name(), key)) continue;
+    if ((catalogs_.cannot_store() || unloaded_.contains(key)) &&
+        IsOver(catalogs_.known(), context_.name(), key))
+      continue;
     const auto duty = std::ranges::find(duties_, key, &Duty::key);
     const std::optional<uint64_t> expected = duty != duties_.end() ? duty->checksum() : std::nullopt;
     if (expected ? *expected == ShardChecksum(DigestsOf(entry.tables)) : !entry.rejected) keys.push_back(key);
@@ -335,7 +351,7 @@ void CopyKeeper::Pursue(const Duty& duty, Effort& effort, bool may_fetch) {
     return Seal(duty.key, *spec, effort);
   }
   if (may_fetch && effort.fetch == nullptr && context_.host.Now() >= effort.retry_at &&
-      HasTransferSlot(duty.key.shard)) {
+      HasTransferSlot(effort)) {
     Fetch(duty, effort);
   }
 }
@@ -377,16 +393,12 @@ std::optional<SealSpec> CopyKeeper::PlanTwin(const Duty& duty) const {
     if (key.shard != duty.key.shard || duty.checksum() != ShardChecksum(digests)) continue;
     const CopyHandle twin = store_.Find(key);
     if (twin == nullptr || !AreTablesOf(twin->tables(), manifest)) continue;
-    SealSpec spec{.key = duty.key, .number = manifest.number, .base = key, .note = NoteFor(manifest)};
+    SealSpec spec{.key = duty.key, .number = manifest.number, .base = key, .note = NoteForRemade(manifest)};
     for (const CopyTable& table : twin->tables())
       spec.tables.push_back({table.name, table.row_bytes, TableAction::kCarry, table.digest});
     return spec;
   }
-  // The gate would take it for a successor that has survived, and let restored rows go.
-  const auto is_retired = [&](const auto& held) {
-    return held.first.shard == duty.key.shard && catalogs_.known().FindVersion(held.first.version) == nullptr;
-  };
-  return std::ranges::any_of(held_, is_retired) ? std::nullopt : SealSpecIfEmpty(duty);
+  return SealSpecIfEmpty(duty);
 }
 
 // The versions under which the node holds the same shard of the same draft.
@@ -434,14 +446,33 @@ void CopyKeeper::OnSealed(const CopyKey& key, const Result<CopyHandle>& copy) {
   on_change_();
 }
 
-// One transfer at a time for each shard, so that the second can build on the first.
-bool CopyKeeper::HasTransferSlot(uint32_t shard) const {
+// One transfer at a time for each model's shard, so that the second can build on the first. But publishes
+// wait for the current version, so that never waits for a transfer which is only filling in an older one.
+bool CopyKeeper::HasTransferSlot(const Effort& wanted) const {
   size_t transfers = 0;
   for (const auto& [key, effort] : efforts_) {
-    if (effort.fetch == nullptr || !effort.fetch->transferring()) continue;
-    if (key.shard == shard || ++transfers == kMaxTransfers) return false;
+    if (effort.fetch == nullptr || !effort.fetch->transferring() || (effort.is_backfill && !wanted.is_older))
+      continue;
+    if (effort.shard == wanted.shard || ++transfers == kMaxTransfers) return false;
   }
   return true;
+}
+
+// A peer offers an older version, so peers can be reached, and the current one gets a fresh try first.
+bool CopyKeeper::GivesWay(Effort& effort) {
+  Effort* urgent = effort.is_older ? EffortForCurrent(effort.shard) : nullptr;
+  if (urgent == nullptr || !urgent->failure.ok() || std::exchange(effort.gave_way, true)) return false;
+  if (urgent->fetch != nullptr) urgent->fetch->Cancel();
+  urgent->retry_pause = {};
+  urgent->retry_at = context_.host.Now();
+  return true;
+}
+
+CopyKeeper::Effort* CopyKeeper::EffortForCurrent(const ModelShard& shard) {
+  const VersionRecord* current = catalogs_.known().Current(shard.first);
+  const auto found =
+      current != nullptr ? efforts_.find({current->manifest.identity, shard.second}) : efforts_.end();
+  return found != efforts_.end() ? &found->second : nullptr;
 }
 
 void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
@@ -460,7 +491,9 @@ void CopyKeeper::Fetch(const Duty& duty, Effort& effort) {
   }
 
   const auto may_transfer = [this, key, draft = effort.draft] {
-    if (!HasTransferSlot(key.shard)) return false;
+    Effort& own = efforts_.at(key);
+    if (!HasTransferSlot(own) || GivesWay(own)) return false;
+    own.is_backfill = own.is_older && EffortForCurrent(own.shard) == nullptr;
     if (draft) intake_.Close({*draft, key.shard});
     context_.host.After(0ms, on_change_);
     return true;
@@ -493,6 +526,7 @@ void CopyKeeper::OnFetched(const CopyKey& key, const Result<CopyHandle>& copy) {
     Hold(**copy);
   } else if (const Status& failure = copy.status(); failure.code() != Code::kCancelled) {
     if (IsReportable(failure)) effort.failure = failure;
+    if (!fetch->has_begun()) effort.gave_way = false;
     if (fetch->has_begun()) progress_.at(effort.shard).Fail(failure, context_.host.Now());
     if (effort.retry_pause < kLongestRetryPause)
       context_.host.Warn(Cat("cannot fetch ", Describe(key), ": ", failure));
@@ -520,6 +554,21 @@ bool CopyKeeper::IsHeld(const CopyKey& key) const {
 }
 
 CopyHandle CopyKeeper::FindHeld(const CopyKey& key) const { return IsHeld(key) ? store_.Find(key) : nullptr; }
+
+bool CopyKeeper::HasSurvived(const CopyKey& key) const {
+  const CopyHandle copy = FindHeld(key);
+  return copy != nullptr && ShowsSurvival(*copy);
+}
+
+NodeCopies CopyKeeper::Confirm(std::span<const CopyKey> keys) const {
+  NodeCopies answer{context_.name()};
+  for (const CopyKey& key : keys) {
+    if (FindHeld(key) == nullptr) continue;
+    answer.keys.push_back(key);
+    if (!HasSurvived(key)) answer.remade.insert(key);
+  }
+  return answer;
+}
 
 bool CopyKeeper::AwaitsLongRepair(const Duty& duty) const {
   if (duty.draft == nullptr || duty.draft->base.empty() || held_.contains({duty.draft->base, duty.key.shard}))

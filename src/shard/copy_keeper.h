@@ -67,6 +67,9 @@ class CopyKeeper {
   // The copy, if it is held in the sense above.
   CopyHandle FindHeld(const CopyKey& key) const;
 
+  // The answer to a peer's DeletionGate.
+  NodeCopies Confirm(std::span<const CopyKey> keys) const;
+
   // Whether the store serves any shard of the version.
   bool Holds(const Uid& version) const;
 
@@ -87,6 +90,9 @@ class CopyKeeper {
   struct Effort {
     ModelShard shard;
     std::optional<Uid> draft;  // while the version is its candidate
+    bool is_older = false;     // published, and not current
+    bool is_backfill = false;  // the node had the current version when its transfer began
+    bool gave_way = false;     // since its last search in vain
     bool sealing = false;
     bool seal_failed = false;
     bool twin_tried = false;  // since the last fetch
@@ -111,8 +117,10 @@ class CopyKeeper {
   void WatchProgress();
   void CountProgress();
   void Drop(const CopyKey& key);
+  void Unload(const CopyKey& key);
   void ChangeStore(std::function<void()> change, std::function<void()> done);
   bool IsHeld(const CopyKey& key) const;
+  bool HasSurvived(const CopyKey& key) const;
   bool AwaitsLongRepair(const Duty& duty) const;
 
   void Pursue(const Duty& duty, Effort& effort, bool may_fetch);
@@ -123,7 +131,9 @@ class CopyKeeper {
   void Seal(const CopyKey& key, const SealSpec& spec, Effort& effort);
   void OnSealed(const CopyKey& key, const Result<CopyHandle>& copy);
 
-  bool HasTransferSlot(uint32_t shard) const;
+  bool HasTransferSlot(const Effort& wanted) const;
+  bool GivesWay(Effort& effort);
+  Effort* EffortForCurrent(const ModelShard& shard);
   void Fetch(const Duty& duty, Effort& effort);
   void OnFetched(const CopyKey& key, const Result<CopyHandle>& copy);
   void RetryLater(Effort& effort);
@@ -147,8 +157,9 @@ class CopyKeeper {
   std::vector<Manifest> uncatalogued_;
   std::set<CopyKey> wrong_copies_;
   std::set<CopyKey> dropping_;
-  Unserved unserved_;     // as the store last told it
-  bool tending_ = false;  // a try at that is due or under way
+  std::set<CopyKey> unloaded_;  // retired, and kept only on the disk
+  Unserved unserved_;           // as the store last told it
+  bool tending_ = false;        // a try at that is due or under way
   bool dropping_unlisted_ = false;
   Duration reload_pause_{};
   uint64_t store_changes_ = 0;

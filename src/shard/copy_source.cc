@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "shard/duty.h"
+
 namespace sheaf {
 namespace {
 
@@ -46,7 +48,7 @@ bool CopySource::Release(Time now) {
 
 Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& request) const {
   SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
-  CopyOffer offer{.tables = copy->tables()};
+  CopyOffer offer{.tables = copy->tables(), .shows_survival = ShowsSurvival(*copy)};
   double most_saved_bytes = -1;
   struct Nearest {
     double share = 0;

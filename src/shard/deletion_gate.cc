@@ -16,14 +16,29 @@ DeletionGate::DeletionGate(NodeContext& context, const CatalogKeeper& catalogs,
                            std::function<bool(const CopyKey&)> holds, std::function<void()> on_change)
     : context_(context), catalogs_(catalogs), holds_(std::move(holds)), on_change_(std::move(on_change)) {}
 
+DeletionGate::Origin::Origin(const Manifest& manifest, uint64_t candidate_number)
+    : model(manifest.model),
+      was_current(!manifest.held),
+      least_number(candidate_number),
+      plan(manifest.plan) {
+  for (const TableEntry& table : manifest.tables) laned.emplace_back(TableSalt(table.name), table.laned);
+  std::ranges::sort(laned);
+}
+
+bool DeletionGate::Origin::IsPlacedAs(const Manifest& other) const {
+  return plan == other.plan && std::ranges::none_of(other.tables, [&](const TableEntry& table) {
+           return std::ranges::binary_search(laned, std::pair(TableSalt(table.name), !table.laned));
+         });
+}
+
 void DeletionGate::Learn(const Manifest& manifest) {
-  origins_[manifest.identity] = {manifest.model, !manifest.held};
+  origins_.try_emplace(manifest.identity, manifest).first->second.least_number = 0;
 }
 
 void DeletionGate::Review(const std::set<CopyKey>& on_disk) {
   const Catalog& catalog = catalogs_.known();
   if (std::exchange(stamp_, catalog.stamp) != catalog.stamp) {
-    confirmed_until_.clear();
+    confirmed_.clear();
     resting_.clear();
   }
   std::erase_if(refused_since_, [&](const auto& entry) {
@@ -32,12 +47,13 @@ void DeletionGate::Review(const std::set<CopyKey>& on_disk) {
   });
   std::erase_if(origins_, [&](const auto& entry) {
     const auto first = on_disk.lower_bound({entry.first, 0});
-    return first == on_disk.end() || first->version != entry.first;
+    return (first == on_disk.end() || first->version != entry.first) &&
+           catalog.FindVersion(entry.first) == nullptr;
   });
   for (const DraftRecord& draft : catalog.drafts) {
     if (!draft.candidate) continue;
     const Manifest& manifest = draft.candidate->manifest;
-    origins_.try_emplace(manifest.identity, Origin{manifest.model, !manifest.held, manifest.number});
+    origins_.try_emplace(manifest.identity, manifest, manifest.number);
   }
   for (const VersionRecord& version : catalog.versions) Learn(version.manifest);
 }
@@ -68,11 +84,26 @@ bool DeletionGate::HasSuccessor(const CopyKey& key) {
   for (const VersionRecord* current : catalogs_.known().CurrentVersions()) {
     if (known && current->manifest.model != origin->second.model) continue;
     if (known && current->manifest.number < origin->second.least_number) return true;
-    const CopyKey successor{current->manifest.identity, key.shard};
-    if (key.shard >= current->holders.size() || holds_(successor)) continue;
-    if (CountConfirmed(current->holders[key.shard], successor) == 0) all_exist = false;
+    const bool rows_stayed = known && origin->second.IsPlacedAs(current->manifest);
+    for (uint32_t shard = 0; shard < current->holders.size(); ++shard) {
+      if ((shard == key.shard || !rows_stayed) && !Exists(*current, shard, shard == key.shard))
+        all_exist = false;
+    }
   }
   return all_exist;
+}
+
+// Other shards' holders are asked in turn, or each node would call every other after a rebalance.
+bool DeletionGate::Exists(const VersionRecord& version, uint32_t shard, bool asks_all) {
+  const CopyKey key{version.manifest.identity, shard};
+  if (holds_(key)) return true;
+  const std::vector<std::string>& holders = version.holders[shard];
+  if (asks_all || holders.empty()) return CountConfirmed(holders, key, /*as_successor=*/true) > 0;
+  std::vector<std::string> asked;
+  std::ranges::copy_if(holders, std::back_inserter(asked),
+                       [&](const std::string& name) { return confirmed_.contains({name, key}); });
+  return CountConfirmed(asked, key, /*as_successor=*/true) > 0 ||
+         CountConfirmed({holders[rounds_ % holders.size()]}, key, /*as_successor=*/true) > 0;
 }
 
 bool DeletionGate::IsSafeElsewhere(const Duty& duty) {
@@ -86,13 +117,14 @@ size_t DeletionGate::long_refused() const {
       refused_since_, [&](const auto& entry) { return context_.host.Now() - entry.second >= kLongRefusal; });
 }
 
-size_t DeletionGate::CountConfirmed(const std::vector<std::string>& names, const CopyKey& key) {
+size_t DeletionGate::CountConfirmed(const std::vector<std::string>& names, const CopyKey& key,
+                                    bool as_successor) {
   size_t count = 0;
   for (const std::string& name : names) {
     if (name.empty() || name == context_.name()) continue;
-    const auto found = confirmed_until_.find({name, key});
-    if (found != confirmed_until_.end() && context_.host.Now() < found->second) {
-      ++count;
+    const auto found = confirmed_.find({name, key});
+    if (found != confirmed_.end() && context_.host.Now() < found->second.until) {
+      if (!as_successor || !found->second.is_remade) ++count;
     } else if (!resting_.contains(name)) {
       if (questions_.empty()) AskSoon();
       questions_[name].insert(key);
@@ -107,6 +139,7 @@ void DeletionGate::AskSoon() {
     for (const auto& [name, keys] : std::exchange(questions_, {})) Ask(name, keys);
     context_.host.After(kPauseBetweenQuestions, [this] {
       resting_.clear();
+      ++rounds_;
       on_change_();
     });
   });
@@ -119,7 +152,7 @@ void DeletionGate::Ask(const std::string& name, const std::set<CopyKey>& keys) {
   const auto on_reply = [this, name, stamp = stamp_,
                          until = context_.host.Now() + kConfirmationLife](const Result<NodeCopies>& held) {
     if (!held.ok() || held->node != name || held->keys.empty() || stamp != stamp_) return;
-    for (const CopyKey& key : held->keys) confirmed_until_[{name, key}] = until;
+    for (const CopyKey& key : held->keys) confirmed_[{name, key}] = {until, held->remade.contains(key)};
     on_change_();
   };
   context_.host.CallMessage<NodeCopies>(member->second.node.info.address, kConfirmCopies,

@@ -5,6 +5,8 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "shard/catalog_keeper.h"
 #include "shard/duty.h"
@@ -16,10 +18,11 @@ namespace sheaf {
 // needs to know that what takes the copy's place exists now:
 //
 //   released   every replica of the shard confirms that it holds the same version
-//   retired    this node or another holds that shard of the model's current version
+//   retired    this node or another holds that shard of the model's current version; or, if rows may have
+//              changed shards since, each of its shards. An empty copy counts only if it ShowsSurvival.
 //
-// Nothing takes the place of an aborted draft, a held version, a dropped model, a shard that the current plan
-// lacks, or a history that an administrator has discarded.
+// Nothing takes the place of an aborted draft, a held version, a dropped model, or a history that an
+// administrator has discarded.
 //
 // Two nodes never delete on each other's word. A confirmation counts only under the catalog in which it was
 // asked for, and a node confirms no copy that it may delete.
@@ -49,10 +52,21 @@ class DeletionGate {
     std::string model;
     bool was_current = false;   // or, for a candidate, may have been
     uint64_t least_number = 0;  // of a candidate: it was never published if its model has not got that far
+    Plan plan;
+    std::vector<std::pair<uint64_t, bool>> laned;  // for each table, by its salt, and sorted
+
+    explicit Origin(const Manifest& manifest, uint64_t candidate_number = 0);
+    bool IsPlacedAs(const Manifest& other) const;
+  };
+
+  struct Confirmation {
+    Time until;
+    bool is_remade = false;
   };
 
   bool HasSuccessor(const CopyKey& key);
-  size_t CountConfirmed(const std::vector<std::string>& names, const CopyKey& key);
+  bool Exists(const VersionRecord& version, uint32_t shard, bool asks_all);
+  size_t CountConfirmed(const std::vector<std::string>& names, const CopyKey& key, bool as_successor = false);
   void AskSoon();
   void Ask(const std::string& name, const std::set<CopyKey>& keys);
 
@@ -63,9 +77,10 @@ class DeletionGate {
 
   std::map<Uid, Origin> origins_;
   std::map<CopyKey, Time> refused_since_;
+  uint64_t rounds_ = 0;  // of questions
 
   CatalogStamp stamp_;  // under which the next two were asked
-  std::map<std::pair<std::string, CopyKey>, Time> confirmed_until_;
+  std::map<std::pair<std::string, CopyKey>, Confirmation> confirmed_;
   std::set<std::string> resting_;                       // peers that were asked a moment ago
   std::map<std::string, std::set<CopyKey>> questions_;  // about to be sent
 };

@@ -44,7 +44,7 @@ Status DraftInlet::Write(const WriteRows& message) {
   received_rows += rows;
   if (message.sequence == 0) {
     const std::lock_guard lock(mutex);
-    begun[message.upload].part = message.part;
+    begun[message.upload] = {.part = message.part, .opened = message.opened};
   }
   return {};
 }

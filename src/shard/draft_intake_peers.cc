@@ -38,7 +38,10 @@ Uploads DraftIntake::ListUploads(const DraftKey& key) const {
   const OpenDraft& open = found->second;
   const std::lock_guard lock(open.inlet->mutex);
   Uploads uploads = open.inlet->begun;
-  for (auto& [upload, progress] : uploads) progress.finished = open.finished_uploads.contains(upload);
+  const auto is_empty = [](const TableTally& tally) { return tally.upserts.rows + tally.deletes.rows == 0; };
+  for (const auto& [upload, tallies] : open.finished_uploads) {
+    if (uploads.contains(upload) || std::ranges::all_of(tallies, is_empty)) uploads[upload].finished = true;
+  }
   return uploads;
 }
 

@@ -4,6 +4,11 @@
 #include <tuple>
 
 namespace sheaf {
+namespace {
+
+constexpr const char* kRemadeLabel = "remade";
+
+}  // namespace
 
 std::optional<uint64_t> Duty::checksum() const { return record->ChecksumOf(key.shard); }
 
@@ -34,6 +39,19 @@ Bytes NoteFor(Manifest manifest) {
   return Encode(manifest);
 }
 
+Bytes NoteForRemade(Manifest manifest) {
+  manifest.label = kRemadeLabel;
+  manifest.meta.clear();
+  return Encode(manifest);
+}
+
+bool ShowsSurvival(const Copy& copy) {
+  if (std::ranges::any_of(copy.tables(), [](const CopyTable& table) { return table.digest.rows > 0; }))
+    return true;
+  const Result<Manifest> manifest = Decode<Manifest>(copy.note());
+  return !manifest.ok() || manifest->label != kRemadeLabel;
+}
+
 bool AreTablesOf(std::span<const CopyTable> tables, const Manifest& manifest) {
   return std::ranges::equal(tables, manifest.tables, [](const CopyTable& table, const TableEntry& listed) {
     return table.name == listed.name && table.row_bytes == listed.shape.row_bytes();
@@ -61,7 +79,7 @@ SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers) {
 std::optional<SealSpec> SealSpecIfEmpty(const Duty& duty) {
   const Manifest& manifest = duty.record->manifest;
   if (duty.checksum() != ShardChecksum(std::vector<Digest>(manifest.tables.size()))) return std::nullopt;
-  SealSpec spec{.key = duty.key, .number = manifest.number, .note = NoteFor(manifest)};
+  SealSpec spec{.key = duty.key, .number = manifest.number, .note = NoteForRemade(manifest)};
   for (const TableEntry& table : manifest.tables) {
     spec.tables.push_back(
         {table.name, static_cast<uint32_t>(table.shape.row_bytes()), TableAction::kReplace, Digest()});

@@ -27,6 +27,12 @@ std::vector<Duty> ListDuties(const Catalog& catalog, std::string_view node);
 // What a copy keeps of its version's manifest, so that it can be served without a catalog.
 Bytes NoteFor(Manifest manifest);
 
+// Any node can make a copy that has no rows. So such a copy shows that a disk has come through its version's
+// publish only if that publish made it, or the copy that it was fetched from. Any other bears a note of its
+// own.
+Bytes NoteForRemade(Manifest manifest);
+bool ShowsSurvival(const Copy& copy);
+
 // Whether the names and the sizes of rows are those that the manifest lists.
 bool AreTablesOf(std::span<const CopyTable> tables, const Manifest& manifest);
 

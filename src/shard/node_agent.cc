@@ -65,7 +65,8 @@ struct NodeAgent::Holdings {
                [&agent] { agent.Reconcile(); }),
         catch_up(agent.context_, agent.catalogs_, agent.link_, copies, intake),
         rebalancer(agent.context_, agent.catalogs_, agent.link_, copies, agent.read_path_),
-        upkeep(agent.context_, *store, [&agent](const ScrubProgress& step) { agent.OnScrubbed(step); }) {}
+        upkeep(agent.context_, agent.env_, *store,
+               [&agent](const ScrubProgress& step) { agent.OnScrubbed(step); }) {}
 
   std::unique_ptr<ShardStore> store;
   DraftIntake intake;
@@ -443,9 +444,8 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
 // A full disk still holds what it has.
 NodeCopies NodeAgent::Confirm(NodeCopies asked) const {
   const bool sound = env_.failure().code() != Code::kIoError && !holdings_->store->usage().damaged;
-  std::erase_if(asked.keys,
-                [&](const CopyKey& key) { return !sound || holdings_->copies.FindHeld(key) == nullptr; });
-  return {context_.name(), std::move(asked.keys)};
+  if (!sound) asked.keys.clear();
+  return holdings_->copies.Confirm(asked.keys);
 }
 
 Status NodeAgent::Ready() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,7 +49,8 @@ struct CopyOffer {
   std::vector<std::string> similar;  // tables that are cheaper to send as their differences from the base
   uint32_t lacked_bases = 0;         // how many of the bases the peer does not hold
   std::map<std::string, Uid> nearer_bases;  // for any other table that shares rows, or where another has more
-  SHEAF_FIELDS(tables, base, similar, lacked_bases, nearer_bases)
+  bool shows_survival = true;               // as ShowsSurvival says, and so will the fetched copy
+  SHEAF_FIELDS(tables, base, similar, lacked_bases, nearer_bases, shows_survival)
 };
 
 // Asks the peer to go on offering these for kKeepCopiesFor, even if they retire meanwhile. It does so from
@@ -63,7 +65,8 @@ struct KeepCopies {
 struct NodeCopies {
   std::string node;
   std::vector<CopyKey> keys;
-  SHEAF_FIELDS(node, keys)
+  std::set<CopyKey> remade;  // those of them for which ShowsSurvival does not hold
+  SHEAF_FIELDS(node, keys, remade)
 };
 
 // A chunk does not depend on the one before, so any node that holds the copy and the base can send the next.
@@ -84,11 +87,12 @@ struct ScanCopy {
 struct UploadProgress {
   std::optional<uint32_t> part;
   bool finished = false;
-  SHEAF_FIELDS(part, finished)
+  std::optional<Ticket> opened;
+  SHEAF_FIELDS(part, finished, opened)
 };
 using Uploads = std::map<Uid, UploadProgress>;
 
-// Those whose rows the node has had from the first.
+// Those whose rows the node has had from the first, and finished ones that had none for the shard.
 struct UploadList {
   Uploads uploads;
   SHEAF_FIELDS(uploads)

@@ -17,7 +17,9 @@ constexpr Duration kLongestReleaseDelay = 1500ms;
 constexpr Duration kFailurePause = 5s;
 constexpr Duration kLongestScrubPeriod = 5s;
 constexpr Duration kLongestRestAfterLoading = 60s;
-// A row that no copy has must leave the disk within a day, even if the node restarts just before a purge.
+// A row that no copy has must leave the disk within a day, however often the node restarts. So this file says
+// when the next purge is due, by the wall clock.
+constexpr const char* kPurgeFileName = "purge-due";
 constexpr Duration kPurgePeriod = 12h;
 constexpr Duration kLongestFirstPurgeDelay = 6h;
 constexpr int kLeastScrubSteps = 10;  // in a pass
@@ -25,8 +27,9 @@ constexpr uint64_t kLeastScrubBytes = uint64_t{64} << 10;
 
 }  // namespace
 
-Upkeep::Upkeep(NodeContext& context, ShardStore& store, std::function<void(const ScrubProgress&)> on_scrubbed)
-    : context_(context), store_(store), on_scrubbed_(std::move(on_scrubbed)) {}
+Upkeep::Upkeep(NodeContext& context, Env& env, ShardStore& store,
+               std::function<void(const ScrubProgress&)> on_scrubbed)
+    : context_(context), env_(env), store_(store), on_scrubbed_(std::move(on_scrubbed)) {}
 
 void Upkeep::Start() {
   Poke();
@@ -34,11 +37,39 @@ void Upkeep::Start() {
   const Duration rest =
       std::min(kLongestRestAfterLoading, context_.options.scrub_interval / kLeastScrubSteps);
   context_.host.After(rest + SomeOf(ScrubPeriod()), [this] { Scrub(); });
-  context_.host.After(SomeOf(kLongestFirstPurgeDelay), [this] { Purge(); });
+  context_.host.Compute(
+      Lane::kStore, [&env = env_] { return ReadCheckedFile(env, kPurgeFileName); },
+      [this](const Result<std::string>& due) {
+        ScheduleFirstPurge(due.ok() ? ParseNumber<int64_t>(*due) : std::nullopt);
+      });
 }
 
+void Upkeep::ScheduleFirstPurge(std::optional<int64_t> due_s) {
+  const int64_t now_s = UnixSeconds();
+  if (!due_s || *due_s > now_s + kPurgePeriod / 1s) {
+    due_s = now_s + SomeOf(kLongestFirstPurgeDelay) / 1s;
+    RecordPurgeDue(*due_s);
+  }
+  context_.host.After(*due_s > now_s ? (*due_s - now_s) * 1s : SomeOf(kLongestRestAfterLoading),
+                      [this] { Purge(); });
+}
+
+// If this fails, the earlier time stands.
+void Upkeep::RecordPurgeDue(int64_t due_s) {
+  context_.host.Run(
+      Lane::kStore, [&env = env_, due_s] { std::ignore = WriteCheckedFile(env, kPurgeFileName, Cat(due_s)); },
+      [] {});
+}
+
+int64_t Upkeep::UnixSeconds() const { return context_.options.vitals(Catalog()).unix_s; }
+
 void Upkeep::Purge() {
-  context_.host.Run(Lane::kStore, [&store = store_] { store.Purge(); }, [this] { Poke(); });
+  context_.host.Run(
+      Lane::kStore, [&store = store_] { store.Purge(); },
+      [this] {
+        next_purge_s_ = UnixSeconds() + kPurgePeriod / 1s;
+        Poke();
+      });
   context_.host.After(kPurgePeriod, [this] { Purge(); });
 }
 
@@ -59,7 +90,8 @@ Duration Upkeep::SomeOf(Duration longest) {
 
 Duration Upkeep::StepPause() const {
   const StoreUsage usage = store_.usage();
-  return yielding_ && !usage.sweep_overdue && !usage.damaged ? kYieldingStepPause : kStepPause;
+  return yielding_ && !usage.sweep_overdue && !usage.purging && !usage.damaged ? kYieldingStepPause
+                                                                               : kStepPause;
 }
 
 void Upkeep::MaintainAfter(Duration delay) {
@@ -80,6 +112,7 @@ void Upkeep::OnMaintained(const Result<bool>& more) {
   maintaining_ = false;
   if (!more.ok() && !failing_) context_.host.Warn(Cat("compaction failed: ", more.status()));
   failing_ = !more.ok();
+  if (next_purge_s_ && !store_.usage().purging) RecordPurgeDue(*std::exchange(next_purge_s_, std::nullopt));
   if (!store_.usage().damaged) {
     mending_failure_ = {};
   } else if (IsDiskFailure(more.status())) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "shard/node_context.h"
 #include "store/store.h"
@@ -12,7 +13,8 @@ namespace sheaf {
 class Upkeep {
  public:
   // `on_scrubbed` is called after each step of the scrub.
-  Upkeep(NodeContext& context, ShardStore& store, std::function<void(const ScrubProgress&)> on_scrubbed);
+  Upkeep(NodeContext& context, Env& env, ShardStore& store,
+         std::function<void(const ScrubProgress&)> on_scrubbed);
 
   void Start();
 
@@ -29,16 +31,21 @@ class Upkeep {
   void MaintainAfter(Duration delay);
   void OnMaintained(const Result<bool>& more);
   void Scrub();
+  void ScheduleFirstPurge(std::optional<int64_t> due_s);
   void Purge();
+  void RecordPurgeDue(int64_t due_s);
+  int64_t UnixSeconds() const;
   Duration SomeOf(Duration longest);
   Duration StepPause() const;
   Duration ScrubPeriod() const;
 
   NodeContext& context_;
+  Env& env_;
   ShardStore& store_;
   std::function<void(const ScrubProgress&)> on_scrubbed_;
 
   Time maintain_at_ = kNever;
+  std::optional<int64_t> next_purge_s_;  // to be recorded once the running purge has ended
   uint64_t scrub_pass_bytes_ = 0;
   bool maintaining_ = false;
   bool poked_ = false;   // since the store last had nothing to do

@@ -53,7 +53,7 @@ class LocalStore final : public ShardStore {
 
   CopyHandle Find(const CopyKey& key) const override { return directory_.Find(key); }
   StoreUsage usage() const override {
-    return {memory_bytes_, reserved_bytes_, disk_bytes_, damaged_, check_due_, sweep_overdue_};
+    return {memory_bytes_, reserved_bytes_, disk_bytes_, damaged_, check_due_, sweep_overdue_, purging_};
   }
   std::vector<CopyKey> List() const override { return KeysOf(copies_); }
   std::vector<DraftKey> ListDrafts() const override { return KeysOf(drafts_); }
@@ -161,6 +161,7 @@ class LocalStore final : public ShardStore {
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> check_due_ = false;
   std::atomic<bool> sweep_overdue_ = false;
+  std::atomic<bool> purging_ = false;
 };
 
 }  // namespace sheaf

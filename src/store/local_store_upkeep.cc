@@ -11,7 +11,8 @@ Result<bool> LocalStore::Maintain() {
   Result<bool> worked = MaintainStep();
   Tidy();
   upkeep_due_ = !worked.ok() || *worked;
-  sweep_overdue_ = upkeep_due_ && (sweep_goal_.purge_through > 0 || Sweep::IsOverdue(copies_));
+  sweep_overdue_ = upkeep_due_ && Sweep::IsOverdue(copies_);
+  purging_ = upkeep_due_ && sweep_goal_.purge_through > 0;
   return worked;
 }
 
@@ -50,6 +51,7 @@ Result<bool> LocalStore::RestoreStep() {
 
 void LocalStore::Purge() {
   sweep_goal_.purge_through = last_segment_number_;
+  purging_ = true;
   sweep_is_stale_ = true;
   upkeep_due_ = true;
 }

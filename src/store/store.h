@@ -39,8 +39,8 @@ struct StoreUsage {
   uint64_t disk_bytes = 0;      // Segments, drafts' and lost lists' included.
   bool damaged = false;         // A file of a copy that is served has yet to be rewritten.
   bool check_due = false;       // A seal or upkeep has met damaged memory, so call CheckMemory.
-  bool sweep_overdue =
-      false;  // Dead rows will outstay their room or their time unless Maintain is called at full pace.
+  bool sweep_overdue = false;   // Dead rows will outgrow their room unless Maintain is called at full pace.
+  bool purging = false;         // Maintain has yet to finish what Purge asked for.
 };
 
 // What a load or a scrub found wrong.

@@ -61,7 +61,7 @@ PartUpload::PartUpload(std::shared_ptr<ControlLink> link, const Security& securi
       security_(security) {
   keeper_.emplace(security, link_->cluster().controllers, draft_);
   uploader_.emplace(
-      security, draft_.id, number_, part_.upload, ChooseHolders(draft_),
+      security, draft_.id, number_, part_, ChooseHolders(draft_),
       UploadPolicy::ForPart(draft_.part_count, link_->options().patience), paths, [this] { return Poll(); },
       std::bind_front(&DraftKeeper::Locate, &*keeper_));
   sorter_.emplace(draft_.plan, [this](uint32_t shard, std::vector<RecordBatch> batches) {

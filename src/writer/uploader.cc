@@ -163,16 +163,17 @@ class Uploader::Shard : public ShardUpload::Host {
   bool is_short_ = false;
 };
 
-Uploader::Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
+Uploader::Uploader(const Security& security, Uid draft, uint32_t part, const Part& attempt,
                    std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy,
                    const std::shared_ptr<PathMemory>& paths, Poll poll, Locate locate)
     : poll_(std::move(poll)), locate_(std::move(locate)), unfinished_shards_(holders.size()) {
   const size_t senders = std::clamp<size_t>(AllowedCpuCount() - 1, 1, std::min(kMaxSenders, holders.size()));
   for (size_t i = 0; i < senders; ++i) senders_.push_back(std::make_unique<Sender>(*this, security, paths));
   for (uint32_t shard = 0; shard < holders.size(); ++shard) {
-    shards_.push_back(std::make_unique<Shard>(*this, *senders_[shard % senders], shard,
-                                              MessagePacker(draft, shard, upload, part),
-                                              std::move(holders[shard]), policy));
+    shards_.push_back(
+        std::make_unique<Shard>(*this, *senders_[shard % senders], shard,
+                                MessagePacker(draft, shard, attempt.upload, part, attempt.opened),
+                                std::move(holders[shard]), policy));
   }
   for (const auto& sender : senders_) sender->Start();
 }

@@ -29,7 +29,7 @@ class Uploader {
   using Locate = std::function<std::string(const NodeInfo&)>;
 
   // `holders` has at least one node for each shard.
-  Uploader(const Security& security, Uid draft, uint32_t part, Uid upload,
+  Uploader(const Security& security, Uid draft, uint32_t part, const Part& attempt,
            std::vector<std::vector<NodeInfo>> holders, const UploadPolicy& policy,
            const std::shared_ptr<PathMemory>& paths, Poll poll, Locate locate = &NodeInfo::address);
   Uploader(const Uploader&) = delete;

@@ -361,15 +361,21 @@ void Checker::CheckRetirement(const SimNode& node, const CopyKey& key, Time deci
   const Manifest& manifest = retired->second.manifest;
   if (manifest.held || MayBeDropped(manifest.model, manifest.number)) return;
   simulator_.Count("retired copies deleted");
-  const auto has_successor = [&](const auto& copies) {
-    return std::any_of(std::next(retired), versions_.end(), [&](const auto& entry) {
-      const Manifest& later = entry.second.manifest;
-      return !later.held && later.model_serial == manifest.model_serial &&
-             (key.shard >= later.plan.shards || copies.contains({later.identity, key.shard}));
-    });
+  std::multiset<CopyKey> copies(served_[node.name()].begin(), served_[node.name()].end());
+  const auto has_its_rows = [&](const auto& entry) {
+    const Manifest& later = entry.second.manifest;
+    if (later.held || later.model_serial != manifest.model_serial) return false;
+    for (uint32_t shard = 0; shard < later.plan.shards; ++shard) {
+      if ((shard == key.shard || later.plan != manifest.plan) && !copies.contains({later.identity, shard}))
+        return false;
+    }
+    return true;
   };
-  if (!has_successor(served_[node.name()]) && !has_successor(CopiesAbout(decided)))
-    simulator_.Fail(node.name(), " deleted ", key, ", though no later version has that shard");
+  if (std::any_of(std::next(retired), versions_.end(), has_its_rows)) return;
+  copies.merge(CopiesAbout(decided));
+  if (std::none_of(std::next(retired), versions_.end(), has_its_rows))
+    simulator_.Fail(node.name(), " deleted ", key,
+                    ", though no later version has every shard that took its rows");
 }
 
 void Checker::CheckDeletions(const SimNode& node, const std::set<CopyKey>& on_disk, Time decided) {

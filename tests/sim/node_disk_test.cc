@@ -156,6 +156,50 @@ TEST_F(NodeDiskTest, ARestoredNodeDoesNotReplaceARetiredCopyByOneMadeFromNothing
   EXPECT_TRUE(Keeps(first));
 }
 
+TEST_F(NodeDiskTest, AnEmptyCopyReleasesRestoredRowsOnlyIfItsPublishMadeIt) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  MemoryEnv snapshot;
+  snapshot.CopyFrom(disk());
+  const Uid empty = Publish(ChangeKind::kReplace, {});
+  control_.RetireOldest();
+  KillAll();
+  disk().CopyFrom(snapshot);
+  WipeAndStart(1);
+  for (int round = 0; round < 2; ++round) {
+    for (const size_t node : {0, 1}) Restart(node);
+    TellAllAndWait();
+    EXPECT_TRUE(Keeps(first));
+    EXPECT_TRUE(Keeps(empty));
+  }
+  Restart(2);
+  EXPECT_FALSE(Keeps(first));
+}
+
+TEST_F(NodeDiskTest, AfterAChangeOfPlanARetiredCopyStaysUntilEveryNewShardExistsButMakesRoomForADraft) {
+  StartNodes();
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  Publish(ChangeKind::kReplace, CountingRows(10, 200));
+  Catalog& catalog = control_.catalog;
+  catalog.shard_count = 2;
+  catalog.replicas.push_back({"d", "e", "f"});
+  for (const std::string& name : catalog.replicas[1])
+    catalog.members[name].node.info = {name, "host-" + name};
+  VersionRecord& current = catalog.versions.back();
+  current.manifest.plan.shards = 2;
+  current.holders = catalog.replicas;
+  current.released.resize(2);
+  current.shard_checksums.push_back(current.shard_checksums[0]);
+  control_.RetireOldest();
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(first));
+  control_.Open(ChangeKind::kReplace, CountingRows(10, 300));
+  catalog.drafts[0].plan.shards = 2;
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(first));
+  EXPECT_FALSE(nodes_[0]->Serves({first, 0}));
+}
+
 TEST_F(NodeDiskTest, ARestoredNodeKeepsARetiredCopyUntilSomeNodeHoldsTheCurrentVersion) {
   StartNodes();
   const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));

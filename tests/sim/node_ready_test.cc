@@ -131,6 +131,53 @@ TEST_F(NodeReadyTest, AnUploadThatWasUnderWayIsAwaitedAndThenRegained) {
   ExpectAllSeal(draft);
 }
 
+TEST_F(NodeReadyTest, ARollHandsOnAPartThatHasNoRowsForTheShard) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  const Uid draft = Open();
+  const Uid sparse = {4, 4};
+  Send(kWriteRows, Encode(control_.Rows()));
+  Send(kFinishUpload, Encode(control_.Tally()));
+  Send(kFinishUpload, Encode(FinishUpload{.draft = draft, .upload = sparse}));
+  Roll(/*wipe=*/false);
+  control_.catalog.drafts[0].part_count = 2;
+  control_.catalog.drafts[0].parts[1].upload = sparse;
+  ExpectAllSeal(draft);
+}
+
+TEST_F(NodeReadyTest, AnUnfinishedAttemptIsAwaitedUntilTheCatalogHasOneThatWasOpenedLater) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  Open();
+  WriteRows finished = control_.Rows();
+  finished.part = 0;
+  WriteRows unfinished = finished;
+  unfinished.upload = {4, 4};
+  unfinished.opened = Ticket{.count = 2};
+  for (const WriteRows& rows : {unfinished, finished}) Send(kWriteRows, Encode(rows));
+  Send(kFinishUpload, Encode(control_.Tally()));
+  Part& standing = control_.catalog.drafts[0].parts[0];
+  standing = {.upload = finished.upload, .opened = {.count = 1}, .contested = true};
+  TellAll();
+  Restart(2);
+  EXPECT_FALSE(BecomesReady(2));
+  standing.opened.count = 3;
+  TellAll();
+  EXPECT_TRUE(BecomesReady(2)) << WhyUnready(2);
+}
+
+TEST_F(NodeReadyTest, AnEmptiedNodeWithNoRoomForItsCopyIsUnreadyThoughItHasLostItsSeat) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  control_.catalog.replica_count = 2;
+  control_.catalog.replicas = {{"b", "c"}};
+  TellAll();
+  nodes_[0]->set_memory_limit(1000);
+  WipeAndStart(0);
+  EXPECT_FALSE(BecomesReady(0));
+  EXPECT_THAT(WhyUnready(0), HasSubstr("short of memory"));
+}
+
 TEST_F(NodeReadyTest, ADeadWritersRowsAreAwaitedUntilTheDraftEnds) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 0));
@@ -219,7 +266,7 @@ TEST_F(NodeReadyTest, TheLastNodeStaysReady) {
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
-TEST_F(NodeReadyTest, ANodeThatAPublishOutrunsStaysReadyButNotOneThatIsGivenAShard) {
+TEST_F(NodeReadyTest, ANodeThatAPublishOutrunsIsUnreadyAndSoIsOneThatIsGivenAShard) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(10, 0));
   const Uid version = Open(CountingRows(1000, 1000));
@@ -231,7 +278,8 @@ TEST_F(NodeReadyTest, ANodeThatAPublishOutrunsStaysReadyButNotOneThatIsGivenASha
   control_.Publish();
   TellAll();
   ASSERT_EQ(Read(0, version), kRefused);
-  EXPECT_TRUE(StaysReady(0)) << WhyUnready(0);
+  ASSERT_TRUE(BecomesReady(0)) << WhyUnready(0);
+  EXPECT_EQ(Read(0, version), "1001");
 
   // As a spare does that is given a seat.
   control_.catalog.replica_count = 2;

@@ -27,7 +27,7 @@ constexpr double kMemoryCheckChance = 0.3;
 constexpr Duration kLongestReturn = 10s;
 constexpr Duration kReportTime = 2s;
 constexpr uint64_t kEmptyTableBytes = 192;
-constexpr size_t kMostFilesBesideSegments = 7;
+constexpr size_t kMostFilesBesideSegments = 8;
 
 bool MixesOldDiskAndLostEtcd(uint64_t seed) {
   return seed >= kFirstMemorySeed ? seed % 4 < 2 : seed >= kFirstOldDiskSeed && seed < kFirstReadErrorSeed;

@@ -1,0 +1,93 @@
+// In which order a node fetches its copies, and what it says of its progress.
+#include "sim/test_nodes.h"
+
+namespace sheaf::sim {
+namespace {
+
+class NodeRepairTest : public NodeTest {
+ protected:
+  // A copy of 1,000 rows takes 8 s.
+  NodeRepairTest() {
+    options_.repair_bytes_per_s = 2000;
+    network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
+      if (const Heartbeat heartbeat = *Decode<Heartbeat>(request); heartbeat.node.info.name == "a")
+        report_ = heartbeat;
+      reply(Encode(HeartbeatReply{.session = 1}));
+    });
+    StartNodes();
+  }
+
+  bool Gets(const Uid& version) {
+    return simulator_.RunUntil(10 * kAmpleTime, [&] { return nodes_[0]->Serves({version, 0}); });
+  }
+
+  bool Advances() {
+    const std::optional<uint64_t> before = report_.copies.at(0).progress;
+    simulator_.RunFor(3s);
+    return report_.copies.at(0).progress != before;
+  }
+
+  // Only its peers get the rows.
+  Uid PublishPast(const TestRows& rows) {
+    const Uid version = control_.Open(ChangeKind::kPatch, rows);
+    TellAll();
+    for (const size_t node : {1, 2}) {
+      EXPECT_TRUE(Call(node, kWriteRows, Encode(control_.Rows())).ok());
+      EXPECT_TRUE(Call(node, kFinishUpload, Encode(control_.Tally())).ok());
+    }
+    control_.Seal();
+    TellAll();
+    simulator_.RunFor(1s);
+    control_.Publish();
+    TellAll();
+    return version;
+  }
+
+  Heartbeat report_;
+};
+
+TEST_F(NodeRepairTest, CountsProgressOnlyWhileRowsArriveAndSaysWhenItIsOutrun) {
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(2000, 0));
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  WipeAndStart(0);
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_FALSE(Advances());
+  for (const size_t node : {1, 2}) nodes_[node]->Start();
+  simulator_.RunFor(5s);
+  EXPECT_TRUE(Advances());
+  PublishPast(CountingRows(1000, 5));
+  EXPECT_FALSE(report_.copies.at(0).is_outrun);
+  ASSERT_TRUE(Gets(first));
+  EXPECT_TRUE(Advances());
+  EXPECT_TRUE(report_.copies.at(0).is_outrun);
+}
+
+TEST_F(NodeRepairTest, FetchesTheCurrentVersionFirstWheneverItsPeersReturn) {
+  const Uid older = Publish(ChangeKind::kReplace, CountingRows(500, 1000));
+  const Uid current = Publish(ChangeKind::kReplace, CountingRows(500, 2000));
+  for (Duration away = 1s; away < 20s; away += 1300ms) {
+    for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+    WipeAndStart(0);
+    TellAll();
+    simulator_.RunFor(away);
+    for (const size_t node : {1, 2}) nodes_[node]->Start();
+    ASSERT_TRUE(Gets(current));
+    EXPECT_FALSE(nodes_[0]->Serves({older, 0})) << away / 1ms;
+    ASSERT_TRUE(Gets(older));
+  }
+}
+
+TEST_F(NodeRepairTest, AMissedDeltaDoesNotWaitForTheTransferOfAnOlderVersion) {
+  const Uid older = Publish(ChangeKind::kReplace, CountingRows(5000, 1000));
+  const Uid current = Publish(ChangeKind::kReplace, CountingRows(100, 9000));
+  WipeAndStart(0);
+  ASSERT_TRUE(Gets(current));
+  simulator_.RunFor(1s);
+  ASSERT_TRUE(Gets(PublishPast({{1, 7}})));
+  EXPECT_FALSE(nodes_[0]->Serves({older, 0}));
+  EXPECT_TRUE(Gets(older));
+}
+
+}  // namespace
+}  // namespace sheaf::sim

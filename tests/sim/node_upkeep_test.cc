@@ -1,0 +1,42 @@
+// A node's background work gets done, whatever else goes on.
+#include "sim/test_nodes.h"
+
+namespace sheaf::sim {
+namespace {
+
+class NodeUpkeepTest : public NodeTest {
+ protected:
+  bool HasFirstSegment() { return nodes_[0]->disk().Open("segment-1").ok(); }
+};
+
+TEST_F(NodeUpkeepTest, RestartsDoNotPutOffAPurge) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  Publish(ChangeKind::kPatch, {{1, 7}});
+  control_.RetireOldest();
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  ASSERT_TRUE(HasFirstSegment());
+  for (int restarts = 0; restarts < 4; ++restarts) {
+    nodes_[0]->MoveClock(4h);
+    Restart(0);
+  }
+  simulator_.RunFor(1min);
+  EXPECT_FALSE(HasFirstSegment());
+}
+
+TEST_F(NodeUpkeepTest, AnOpenDraftDoesNotSlowASweepThatIsOverdue) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(400'000, 0));
+  const Uid delta = Publish(ChangeKind::kPatch, CountingRows(200'000, 7));
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  control_.Open(ChangeKind::kPatch, {{1, 7}});
+  control_.RetireOldest();
+  std::ignore = Call(0, kCompareCatalogs, Encode(control_.News()));
+  ASSERT_TRUE(simulator_.RunUntil(kAmpleTime, [&] { return nodes_[0]->CopiesOnDisk().size() == 1; }));
+  EXPECT_TRUE(simulator_.RunUntil(2s, [&] { return !HasFirstSegment(); }));
+  EXPECT_EQ(Read(0, delta), "8");
+}
+
+}  // namespace
+}  // namespace sheaf::sim
