@@ -9,3 +9,5 @@
 **Left.** A peer with an empty disk still makes one, and confirms it. The version had retired, so its rows were no longer owed.
 
 **Test.** `NodeDiskTest.ARestoredNodeDoesNotReplaceARetiredCopyByOneMadeFromNothing`.
+
+That has since been [fixed too](empty-peer-deletes-restored-rows.md), by a rule that replaces this one.

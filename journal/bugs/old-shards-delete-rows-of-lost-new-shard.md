@@ -1,12 +1,12 @@
-# The last whole version was retired after a new shard was lost
+# Old shards deleted the rows of a new shard that was lost
 
-**Found by** a model tester. A rebalance added a shard in one zone, and that zone was lost within `retire_after_s`. The old replicas had every row, and deleted 502 of 1,000.
+**Found by** a model tester. A shard was added and lost at once. The old replicas then deleted the retired version, and 502 of 1,000 rows were on no disk.
 
-**Cause.** Retention went by time alone, and a node's gate asked only for the shard with the same number.
+**Cause.** The deletion gate asked only for the shard with the same number, and the nodes of a dropped shard asked nobody. The simulation's checker had copied that rule.
 
-**Fix.** A version retires only while a later one of its model has a live copy of every shard. So at most one more whole version stays. One that every holder of some shard says it lacks may go, and silence is no such evidence.
-Retiring nothing at all was rejected: after a total loss of a shard, useless versions would take the room of the rebuild that cures it. So a version that cannot be read also goes once a draft has been refused for room.
+**Fix.** If the plan or a table's placement has changed, or the copy's origin is unknown, the gate asks for every shard. It asks one holder of each at a time.
+A copy that it keeps gives up its memory to any draft, since that may be the rebuild which makes up for the loss.
 
-**Test.** `LostNewShard.*`.
+**Cost.** After a rebalance a node calls one node of each shard, and keeps its old files while any shard is away.
 
-**Cost.** An old version keeps its memory through an outage. A full catalog may still retire it for a rollback or a drop.
+**Tests.** `NodeDiskTest.AfterAChangeOfPlanARetiredCopyStaysUntilEveryNewShardExistsButMakesRoomForADraft`, and `Checker::CheckRetirement` in the simulation.

@@ -8,3 +8,5 @@
 
 **Open.** A table that shares a quarter of its rows or less with any base comes whole, so after one delta of 86% a spare with 5% to spare never fills.
 Patching at any share was not tried: it would also patch each rebuild that has a few equal rows, which takes longer. `KnownGapFetchesATableWholeIfADeltaHasChangedMostOfIt` pins it.
+
+That gap has since been [closed](spare-never-fills-after-large-delta.md).

@@ -52,10 +52,12 @@ uint64_t RoomOf(const Catalog& catalog, const Manifest& current, uint32_t shard,
 uint64_t Footprint(const Catalog& catalog, const std::string& model, uint32_t shard, const Uid& draft) {
   uint64_t bytes = 0;
   std::map<std::pair<std::string_view, uint64_t>, uint64_t> largest;
+  uint64_t retained = 0;
   for (const VersionRecord& version : catalog.versions) {
     const Manifest& manifest = version.manifest;
     if (manifest.model != model) continue;
-    if (version.pinned || manifest.held) bytes += DeltaBytes(manifest, shard);
+    if (version.pinned || manifest.held || ++retained > catalog.keep_versions)
+      bytes += DeltaBytes(manifest, shard);
     for (size_t i = 0; i < manifest.tables.size(); ++i) {
       uint64_t& counted = largest[{manifest.tables[i].name, version.tables[i].replaced_in}];
       counted = std::max(counted, BytesOn(manifest.plan, manifest.tables[i], shard));

@@ -212,8 +212,9 @@ void CopyKeeper::DropUnwanted() {
     const bool is_over = IsOver(known, context_.name(), key);
     awaits_catalog = awaits_catalog || !is_stored;
     if (!gate_.Allows(key)) {
-      // The draft may be the rebuild that makes up for the lost successor.
-      if (is_over && is_stored && HoldsDraft(known, context_.name())) Unload(key);
+      // A discarded version must not be served, and a draft may be the rebuild that makes up for the lost
+      // successor.
+      if (is_over && is_stored && (gate_.WasHeld(key) || HoldsDraft(known, context_.name()))) Unload(key);
     } else if (is_stored || (is_over && catalogs_.disk_full())) {
       Drop(key);
     } else if (is_over && catalogs_.cannot_store()) {

@@ -17,10 +17,7 @@ DeletionGate::DeletionGate(NodeContext& context, const CatalogKeeper& catalogs,
     : context_(context), catalogs_(catalogs), holds_(std::move(holds)), on_change_(std::move(on_change)) {}
 
 DeletionGate::Origin::Origin(const Manifest& manifest, uint64_t candidate_number)
-    : model(manifest.model),
-      was_current(!manifest.held),
-      least_number(candidate_number),
-      plan(manifest.plan) {
+    : model(manifest.model), held(manifest.held), least_number(candidate_number), plan(manifest.plan) {
   for (const TableEntry& table : manifest.tables) laned.emplace_back(TableSalt(table.name), table.laned);
   std::ranges::sort(laned);
 }
@@ -32,7 +29,8 @@ bool DeletionGate::Origin::IsPlacedAs(const Manifest& other) const {
 }
 
 void DeletionGate::Learn(const Manifest& manifest) {
-  origins_.try_emplace(manifest.identity, manifest).first->second.least_number = 0;
+  origins_.try_emplace(manifest.identity, manifest).first->second.least_number =
+      manifest.held ? manifest.number : 0;
 }
 
 void DeletionGate::Review(const std::set<CopyKey>& on_disk) {
@@ -79,7 +77,6 @@ bool DeletionGate::Allows(const CopyKey& key) {
 bool DeletionGate::HasSuccessor(const CopyKey& key) {
   const auto origin = origins_.find(key.version);
   const bool known = origin != origins_.end();
-  if (known && !origin->second.was_current) return true;
   bool all_exist = true;
   for (const VersionRecord* current : catalogs_.known().CurrentVersions()) {
     if (known && current->manifest.model != origin->second.model) continue;

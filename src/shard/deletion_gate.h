@@ -21,8 +21,8 @@ namespace sheaf {
 //   retired    this node or another holds that shard of the model's current version; or, if rows may have
 //              changed shards since, each of its shards. An empty copy counts only if it ShowsSurvival.
 //
-// Nothing takes the place of an aborted draft, a held version, a dropped model, or a history that an
-// administrator has discarded.
+// Nothing takes the place of an aborted draft, a held version that cannot have been promoted, a dropped
+// model, or a history that an administrator has discarded.
 //
 // Two nodes never delete on each other's word. A confirmation counts only under the catalog in which it was
 // asked for, and a node confirms no copy that it may delete.
@@ -43,6 +43,11 @@ class DeletionGate {
   // The same for files that may hold this duty's copy: enough of its other holders must confirm theirs.
   bool IsSafeElsewhere(const Duty& duty);
 
+  // Whether the copy's version was held, and so may have been discarded.
+  bool WasHeld(const CopyKey& key) const {
+    return origins_.contains(key.version) && origins_.at(key.version).held;
+  }
+
   // How many copies it has been refusing for a while.
   size_t long_refused() const;
 
@@ -50,8 +55,9 @@ class DeletionGate {
   // What was last known of a version.
   struct Origin {
     std::string model;
-    bool was_current = false;   // or, for a candidate, may have been
-    uint64_t least_number = 0;  // of a candidate: it was never published if its model has not got that far
+    bool held = false;
+    // Of a candidate or a held version: its rows were never current if its model has not got that far.
+    uint64_t least_number = 0;
     Plan plan;
     std::vector<std::pair<uint64_t, bool>> laned;  // for each table, by its salt, and sorted
 

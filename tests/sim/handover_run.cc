@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "shard/duty.h"
 #include "sim/publisher.h"
 
 namespace sheaf::sim {
@@ -34,6 +35,7 @@ class HandoverRun {
       world_.Await("beside publishes", [&] { return FindUnfinishedRepair(); });
       has_stand_ins_ = true;
     }
+    RollOntoEmptyDisks();
     for (Publisher& publisher : publishers_) publisher.Retire();
     simulator_.RunFor(3 * kRest);
     const Holders seats = catalog().replicas;
@@ -80,6 +82,22 @@ class HandoverRun {
     node.Kill(/*power_cut=*/false);
     node.disk().Wipe();
     node.Start();
+  }
+
+  // It waits for nothing but each node's own word.
+  void RollOntoEmptyDisks() {
+    for (const auto& node : world_.nodes) {
+      if (!simulator_.failure().empty()) return;
+      Wipe(*node);
+      const NodeAgent& agent = node->agent();
+      world_.Await("in a roll", [&] { return agent.Ready().message(); });
+      for (const Duty& duty : ListDuties(agent.catalog(), node->name())) {
+        if (duty.draft == nullptr && !node->CopiesOnDisk().contains(duty.key) &&
+            !world_.checker.IsDiscarded(duty.key.version))
+          simulator_.Fail(node->name(), " is ready without ", duty.key);
+      }
+      world_.checker.Audit();
+    }
   }
 
   void Stop(SimNode& node) {

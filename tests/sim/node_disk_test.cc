@@ -200,6 +200,25 @@ TEST_F(NodeDiskTest, AfterAChangeOfPlanARetiredCopyStaysUntilEveryNewShardExists
   EXPECT_FALSE(nodes_[0]->Serves({first, 0}));
 }
 
+TEST_F(NodeDiskTest, AHeldCopyThatMayHaveBeenPromotedIsKeptButNotServedUntilItsSuccessorExists) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const Uid held = Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  control_.Publish();
+  control_.catalog.versions.back().manifest.held = true;
+  TellAllAndWait();
+  nodes_[0]->Kill(/*power_cut=*/false);
+  Publish(ChangeKind::kReplace, CountingRows(11, 200));
+  for (int retired = 0; retired < 2; ++retired) control_.RetireOldest();
+  KillAll();
+  Restart(0);
+  TellAllAndWait();
+  EXPECT_TRUE(Keeps(held));
+  EXPECT_EQ(Read(0, held), kRefused);
+  Restart(1);
+  EXPECT_FALSE(Keeps(held));
+}
+
 TEST_F(NodeDiskTest, ARestoredNodeKeepsARetiredCopyUntilSomeNodeHoldsTheCurrentVersion) {
   StartNodes();
   const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 100));
