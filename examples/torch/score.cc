@@ -31,8 +31,11 @@ int main(int argc, char** argv) try {
   const std::string file = argv[1];
   const c10::InferenceMode no_gradients;
   if (file.ends_with(".pt2")) {
-    torch::inductor::AOTIModelPackageLoader ranker(file);
-    ScoreThroughACutOver([&](const Tensors& in) { return ranker.run(in); });
+    ScoreThroughACutOver([&](const Tensors& in) {
+      // One for each thread: after a failed run, PyTorch does not wake the threads that wait for a shared one.
+      thread_local torch::inductor::AOTIModelPackageLoader ranker(file);
+      return ranker.run(in);
+    });
   } else {
     torch::jit::Module ranker = torch::jit::load(file);
     ScoreThroughACutOver([&](const Tensors& in) {

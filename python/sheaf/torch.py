@@ -1,10 +1,13 @@
 """Lookups inside PyTorch models, which can be compiled and exported. It needs PyTorch 2.10 or newer."""
 
 import ctypes
+import functools
 import hashlib
 import math
 import os
-from collections.abc import Mapping
+import uuid
+import weakref
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,6 +26,10 @@ if torch.__version__ < (2, 10):
 LIBRARY = Path(__file__).with_name("libsheaf_torch.so")
 # The bare name finds any copy that is loaded already.
 _library = ctypes.CDLL(LIBRARY.name if hasattr(torch.ops.sheaf, "lookup") else str(LIBRARY))
+# In the sources that a model may be saved with, so that no other process's modules bind them.
+_THIS_PROCESS = uuid.uuid4().bytes
+# What each module was first told, by its `_identity`. Compilers would lose a change to the module itself.
+_first_dims: dict[str, tuple[int, ...]] = {}
 
 
 class Output(NamedTuple):
@@ -44,6 +51,7 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
     `features` gives each feature's table, and "sum", "mean" or None for no pooling. `cluster` is as for a
     Client; None means $SHEAF_CLUSTER, which exported models use too. Each process connects at first use.
     The tables' dimensions are fixed then, unless `dims` gives them by table.
+    `padding_idx` gives, by table, the ID that pooled features leave out, as an EmbeddingBag's does.
     """
 
     _dims: list[int]
@@ -56,6 +64,7 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         model: str = "default",
         deadline_ms: float = DEFAULT_DEADLINE_MS,
         dims: Mapping[str, int] | None = None,
+        padding_idx: Mapping[str, int] | None = None,
     ) -> None:
         super().__init__()
         if not features:
@@ -71,11 +80,12 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
             raise InvalidArgumentError(f"deadline_ms must be positive and at most an hour, not {deadline_ms}")
         # Not a str, which TorchScript would save.
         self._cluster = None if cluster is None else Path(cluster).absolute()
-        self._source = _bind(self._cluster)
+        self._enrol()
         self._model = model
         self._names = list(features)
         self._tables = "/".join(table for table, _ in features.values())
         self._modes = [POOL_MODES.index(mode) for _, mode in features.values()]
+        self._modes += _padding(features, padding_idx or {})
         self._dims = [dims[table] for table, _ in features.values() if dims is not None]
         self._deadline_us = math.ceil(deadline_ms * 1000)
 
@@ -84,14 +94,14 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
 
         `weights` has one float32 for each ID; unpooled features ignore theirs. A failure raises RuntimeError.
         """
-        dims = self._dims
+        source, dims = self._source, self._dims
         if not torch.jit.is_scripting():
-            dims = self._fixed_dims()
+            source, dims = self._source_for_graph(), self._fixed_dims()
         found = _lookup(
             values,
             lengths,
             weights,
-            self._source,
+            source,
             self._model,
             self._tables,
             self._modes,
@@ -102,19 +112,34 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         statuses = {name: found[3 + 2 * i] for i, name in enumerate(self._names)}
         return Output(embeddings, statuses, found[0], found[1])
 
+    def _enrol(self) -> None:
+        self._source = _bind(self._cluster, _THIS_PROCESS)
+        self._steady_source = _bind(self._cluster, b"compiled")
+        self._identity = uuid.uuid4().hex
+        weakref.finalize(self, _first_dims.pop, self._identity, None)
+
+    def _source_for_graph(self) -> str:
+        """torch.compile's graph stays in this process, and only one that never changes is found in its cache."""
+        return self._steady_source if torch.compiler.is_compiling() and not _is_exporting() else self._source
+
     def _fixed_dims(self) -> list[int]:
-        if torch.compiler.is_compiling():
-            return self._dims or list(_ask_dims(self._source, self._model, self._tables))
-        return self.__prepare_scriptable__()._dims
+        if self._dims:
+            return self._dims
+        dims = list(_ask_dims(self._identity, self._steady_source, self._model, self._tables))
+        if not torch.compiler.is_compiling():
+            self._dims = dims  # So that equal modules can share a compiled graph.
+        return dims
 
     def __prepare_scriptable__(self) -> "Embeddings":
-        if not self._dims:
-            self._dims = list(_ask_dims(self._source, self._model, self._tables))
+        self._dims = self._fixed_dims()
         return self
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {**super().__getstate__(), "_dims": self._dims or list(_first_dims.get(self._identity, ()))}
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         super().__setstate__(state)
-        _bind(self._cluster)
+        self._enrol()
 
 
 def disconnect() -> None:
@@ -122,23 +147,48 @@ def disconnect() -> None:
     _library.sheaf_torch_disconnect()
 
 
-def _bind(cluster: Path | None) -> str:
+def _padding(features: Mapping[str, tuple[str, PoolMode]], ids: Mapping[str, int]) -> list[int]:
+    """The position and the ID of each feature that has padding."""
+    for table, padding in ids.items():
+        if all(table != used for used, _ in features.values()):
+            raise InvalidArgumentError(f"padding_idx names {table!r}, which is no feature's table")
+        # PyTorch counts a negative one from the table's end, where Sheaf would see an ID.
+        if not 0 <= padding < 2**63:
+            raise InvalidArgumentError(f"padding_idx must count from 0, as a module's attribute does, not be {padding}")
+    pairs = [(i, int(ids[table])) for i, (table, _) in enumerate(features.values()) if table in ids]
+    return [number for pair in pairs for number in pair]
+
+
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def _is_exporting() -> bool:
+    """Dynamo would answer yes in any case."""
+    return bool(torch.compiler.is_exporting())
+
+
+def _bind(cluster: Path | None, salt: bytes) -> str:
     """What stands for the cluster in a graph."""
     if cluster is None:
         return ""
-    source = hashlib.sha256(bytes(cluster)).hexdigest()[:32]
+    source = hashlib.sha256(salt + bytes(cluster)).hexdigest()[:32]
     _library.sheaf_torch_bind(source.encode(), bytes(cluster))
     return source
 
 
 @torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
-def _ask_dims(source: str, model: str, tables: str) -> tuple[int, ...]:
+def _ask_dims(identity: str, source: str, model: str, tables: str) -> tuple[int, ...]:
+    if identity in _first_dims:
+        return _first_dims[identity]
     dims = (ctypes.c_int64 * (tables.count("/") + 1))()
     failure = ctypes.create_string_buffer(1024)
     _library.sheaf_torch_dims(source.encode(), model.encode(), tables.encode(), dims, failure, len(failure))
     if failure.value:
         raise RuntimeError(failure.value.decode(errors="replace"))
-    return tuple(dims)
+    return _first_dims.setdefault(identity, tuple(dims))
+
+
+def _keeps_constants(tracer: Any) -> bool:
+    """make_fx records every operator, but the subclass of its tracer that unpickles does not."""
+    return bool(type(tracer).__module__ != proxy_tensor.__name__)
 
 
 def _proxy_of_constant(tensor: Tensor) -> Any:
@@ -147,8 +197,7 @@ def _proxy_of_constant(tensor: Tensor) -> Any:
     It also traces a graph again when that is unpickled.
     """
     tracer = None if torch.compiler.is_compiling() else fx_tracer()
-    # make_fx records every operator, but the subclass of its tracer that unpickles does not.
-    if not tracer or type(tracer).__module__ == proxy_tensor.__name__ or not isinstance(tensor, Tensor):
+    if not tracer or not _keeps_constants(tracer) or not isinstance(tensor, Tensor):
         return None
     return tracer.proxy(tracer.create_arg(tensor))
 
@@ -174,6 +223,8 @@ def _lookup(
     found: list[Tensor] = torch.ops.sheaf.lookup(
         moment, values, lengths, weights, source, model, tables, modes, dims, deadline_us
     )
+    # Before PyTorch 2.13, AOTInductor goes on after an operator has failed, until it needs a result's data.
+    torch._assert_async(found[0] > 0, "sheaf: the lookup failed")
     return found
 
 
@@ -190,6 +241,25 @@ _operator = torch.fx.has_side_effect(torch.ops.sheaf.lookup.default)
 _dispatch, _operator._op = _operator._op, _call_operator
 
 
+def _refusing_lookups(method: Any, would_freeze: Callable[[Any], bool]) -> Any:
+    @functools.wraps(method)
+    def wrapped(self: Any, *others: Any, **named: Any) -> Any:
+        before = _library.sheaf_torch_set_freezing(would_freeze(self))
+        try:
+            return method(self, *others, **named)
+        finally:
+            _library.sheaf_torch_set_freezing(before)
+
+    return wrapped
+
+
+# TorchScript and a pass that folds constants get past the functions above, so the operator itself must know.
+torch.fx.Tracer.trace = _refusing_lookups(torch.fx.Tracer.trace, _keeps_constants)
+torch.fx.Interpreter.run = _refusing_lookups(
+    torch.fx.Interpreter.run, lambda interpreter: type(interpreter).__name__ == "ConstantFolder"
+)
+
+
 def _shapes_of_lookup(
     moment: Tensor,
     values: Tensor,
@@ -202,9 +272,9 @@ def _shapes_of_lookup(
     dims: list[int],
     deadline_us: int,
 ) -> list[Tensor]:
-    batch = lengths.numel() // len(modes)
+    batch = lengths.numel() // len(dims)
     found = [values.new_empty((), dtype=torch.int64), values.new_empty((), dtype=torch.bool)]
-    for mode, dim in zip(modes, dims, strict=True):
+    for mode, dim in zip(modes[: len(dims)], dims, strict=True):
         ids = torch.library.get_ctx().new_dynamic_size()
         found.append(values.new_empty((batch if POOL_MODES[mode] else ids, dim), dtype=torch.float32))
         found.append(values.new_empty(ids, dtype=torch.uint8))

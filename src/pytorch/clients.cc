@@ -2,10 +2,13 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <filesystem>
 #include <future>
 #include <map>
 #include <mutex>
+#include <utility>
 
 #include "pytorch/stack.h"
 #include "sheaf/status.h"
@@ -13,13 +16,25 @@
 namespace sheaf::pytorch {
 namespace {
 
+namespace fs = std::filesystem;
+
 using Connecting = std::shared_future<std::shared_ptr<sheaf_client>>;
-using ByClusterAndModel = std::map<std::pair<std::string, std::string>, std::shared_ptr<const Connecting>>;
+using ClusterAndModel = std::pair<std::string, std::string>;
+
+struct Entry {
+  std::shared_ptr<const Connecting> client;
+  bool is_connected = false;
+  bool is_used = false;  // since the last search for dropped models
+};
+using Clients = std::map<ClusterAndModel, Entry>;
 
 struct ClientRegistry {
   std::mutex mutex;                             // guards the rest, and is never held while waiting
-  std::map<std::string, std::string> clusters;  // by source
-  ByClusterAndModel* clients = new ByClusterAndModel;
+  std::map<std::string, std::string> bound;     // by source
+  std::map<std::string, std::string> adopted;   // for other sources, the $SHEAF_CLUSTER that first served each
+  std::map<std::string, std::string> files;        // for each such text, one name of its configuration file
+  std::map<ClusterAndModel, sheaf_error> dropped;  // what their closed clients would go on saying
+  Clients* clients = new Clients;
 };
 
 // Never destroyed, since lookups may be in flight at exit().
@@ -29,22 +44,58 @@ ClientRegistry& registry = *new ClientRegistry;
 [[maybe_unused]] const int kForkHandlers =
     pthread_atfork([] { registry.mutex.lock(); }, [] { registry.mutex.unlock(); },
                    [] {
-                     registry.clients = new ByClusterAndModel;
+                     registry.clients = new Clients;
                      registry.mutex.unlock();
                    });
 
 // Needs the mutex.
 std::string ClusterOf(const std::string& source) {
-  if (const auto bound = registry.clusters.find(source); bound != registry.clusters.end())
-    return bound->second;
+  for (const auto* known : {&registry.bound, &registry.adopted}) {
+    if (const auto found = known->find(source); found != known->end()) return found->second;
+  }
   const char* cluster = std::getenv("SHEAF_CLUSTER");
   Require(cluster != nullptr && *cluster != '\0',
           "set SHEAF_CLUSTER to a client configuration file, or to the folder of a local cluster");
   return cluster;
 }
 
-std::shared_ptr<sheaf_client> Connect(const std::string& cluster, const std::string& model) {
-  const sheaf_options options{.cluster = cluster.c_str(), .model = model.c_str()};
+// Needs the mutex. Links are compared but not resolved, since files are renewed by replacing one.
+std::string FileOf(const std::string& cluster) {
+  if (const auto known = registry.files.find(cluster); known != registry.files.end()) return known->second;
+  std::error_code ignored;
+  fs::path file = fs::absolute(cluster);
+  if (fs::is_directory(file, ignored)) file /= "client.toml";
+  if (!fs::exists(file, ignored)) return cluster;
+  for (const auto& [text, other] : registry.files) {
+    if (fs::equivalent(file, other, ignored)) file = other;
+  }
+  return registry.files[cluster] = file;
+}
+
+// A ranker that moves to a new model each day must not keep the threads and connections of the old ones.
+void CloseClientsOfDroppedModels() {
+  std::map<ClusterAndModel, std::shared_ptr<const Connecting>> idle;
+  std::unique_lock lock(registry.mutex);
+  for (auto& [key, entry] : *registry.clients) {
+    if (entry.is_connected && !std::exchange(entry.is_used, false)) idle[key] = entry.client;
+  }
+  for (const auto& [key, connected] : idle) {
+    lock.unlock();
+    uint64_t version = 0;
+    bool in_doubt = false;
+    sheaf_error error;
+    const sheaf_code code = sheaf_describe_version(connected->get().get(), &version, &in_doubt, &error);
+    lock.lock();
+    const auto entry = registry.clients->find(key);
+    if (code != SHEAF_NOT_FOUND || entry == registry.clients->end() || entry->second.client != connected) continue;
+    registry.dropped[key] = error;
+    registry.clients->erase(entry);
+  }
+}
+
+std::shared_ptr<sheaf_client> Connect(const ClusterAndModel& key) {
+  CloseClientsOfDroppedModels();
+  const sheaf_options options{.cluster = key.first.c_str(), .model = key.second.c_str()};
   sheaf_client* client = nullptr;
   sheaf_error error;
   ThrowIfFailed(sheaf_connect(&options, &client, &error), error);
@@ -55,30 +106,45 @@ std::shared_ptr<sheaf_client> Connect(const std::string& cluster, const std::str
 
 void Bind(const std::string& source, const std::string& cluster) {
   const std::lock_guard lock(registry.mutex);
-  registry.clusters[source] = cluster;
+  registry.bound[source] = cluster;
 }
 
 std::shared_ptr<sheaf_client> ClientOf(const std::string& source, const std::string& model) {
+  std::shared_ptr<const Connecting> connecting;  // It may close the client, so it outlasts the lock.
   std::unique_lock lock(registry.mutex);
-  const std::pair key(ClusterOf(source), model);
-  auto& entry = (*registry.clients)[key];
-  if (!entry)
-    entry = std::make_shared<const Connecting>(std::async(std::launch::deferred, Connect, key.first, model));
-  const std::shared_ptr<const Connecting> connecting = entry;
-  lock.unlock();
-  try {
-    return connecting->get();
-  } catch (...) {
+  const std::string cluster = ClusterOf(source);
+  const ClusterAndModel key(FileOf(cluster), model);
+  if (const auto gone = registry.dropped.find(key); gone != registry.dropped.end())
+    ThrowIfFailed(SHEAF_NOT_FOUND, gone->second);
+  Entry& entry = (*registry.clients)[key];
+  if (!entry.client)
+    entry.client = std::make_shared<const Connecting>(std::async(std::launch::deferred, Connect, key));
+  entry.is_used = true;
+  connecting = entry.client;
+  if (!entry.is_connected) {
+    lock.unlock();
+    connecting->wait();
     lock.lock();
-    std::erase_if(*registry.clients, [&](const auto& other) { return other.second == connecting; });
-    throw;
+    const auto own = std::ranges::find(*registry.clients, connecting, [](const auto& each) { return each.second.client; });
+    try {
+      connecting->get();
+    } catch (...) {
+      if (own != registry.clients->end()) registry.clients->erase(own);
+      throw;
+    }
+    if (own != registry.clients->end()) own->second.is_connected = true;
   }
+  if (!source.empty()) registry.adopted.try_emplace(source, cluster);
+  return connecting->get();
 }
 
 void Disconnect() {
-  ByClusterAndModel closing;
+  Clients closing;
   const std::lock_guard lock(registry.mutex);
   closing.swap(*registry.clients);
+  registry.adopted.clear();
+  registry.files.clear();
+  registry.dropped.clear();
 }
 
 void ThrowIfFailed(sheaf_code code, const sheaf_error& error) {

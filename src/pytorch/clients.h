@@ -2,7 +2,7 @@
 // may call these.
 //
 // A graph names its cluster by a *source*, which is a hash. That stands for whatever this process has bound
-// to it, and otherwise for $SHEAF_CLUSTER.
+// to it, and otherwise for the $SHEAF_CLUSTER that first served it. All names of one file are one cluster.
 #pragma once
 
 #include <memory>

@@ -4,6 +4,8 @@
 // Compilers take sheaf::lookup for a pure function, which they may fold or merge. So it takes a *moment*, a
 // new tensor that sheaf::now has written to. No compiler folds or merges a write (journal/torch-operator.md).
 #include <algorithm>
+#include <map>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -17,6 +19,8 @@ namespace {
 
 constexpr uint64_t kTorchAbi = (uint64_t{2} << 56) | (uint64_t{10} << 48);
 constexpr uint64_t kShapesDeadlineUs = 10'000'000;
+
+thread_local bool is_being_frozen = false;
 
 // They are joined by '/', which no name has. The result points into `joined`.
 std::vector<const char*> SplitTables(std::string& joined) {
@@ -52,10 +56,14 @@ class JaggedLookup {
       "lookup(Tensor moment, Tensor values, Tensor lengths, Tensor? weights, str source, str model, "
       "str tables, int[] modes, int[] dims, int deadline_us) -> Tensor[]";
 
+  // `modes` has one for each feature, and then a pair for each feature that has padding: its position and the ID.
   // The results are the version, `in_doubt`, and then each feature's embeddings and statuses. AOTInductor
   // cannot take them as several lists.
   static void Kernel(uint64_t* stack, uint64_t /*inputs*/, uint64_t /*outputs*/) {
     JaggedLookup lookup(stack);
+    Require(!is_being_frozen,
+            "torch.fx cannot record a lookup of fixed IDs here, and would keep its rows for ever: "
+            "trace the model before scripting its Embeddings, and export it before folding constants");
     lookup.ReadInputs();
     lookup.Fetch();
     stack[0] = Give(lookup.Results());
@@ -76,7 +84,7 @@ class JaggedLookup {
 
   void ReadInputs() {
     const size_t features = tables_.size();
-    Require(modes_.size() == features && dims_.size() == features, "each table needs a mode and a dimension");
+    Require(modes_.size() >= features && (modes_.size() - features) % 2 == 0 && dims_.size() == features, "each table needs a mode and a dimension");
     ids_ = IntegersOf(values_, "values");
     if (given_weights_) {
       weights_ = FloatsOf(given_weights_, "weights");
@@ -99,6 +107,37 @@ class JaggedLookup {
       AddFeature(modes_[i], dims_[i], own, before - left);
     }
     Require(left == 0, "the lengths leave ", left, " values over");
+    given_counts_ = id_counts_;
+    if (modes_.size() > features) LeaveOutPadding();
+  }
+
+  void LeaveOutPadding() {
+    std::map<size_t, std::optional<int64_t>> padding;
+    for (size_t i = features_.size(); i < modes_.size(); i += 2) padding[modes_[i]] = modes_[i + 1];
+    is_padding_.resize(ids_.size());
+    size_t start = 0;
+    uint32_t* bag = bags_.data();
+    for (size_t i = 0; i < features_.size(); start += given_counts_[i++]) {
+      const std::optional<int64_t> own = padding[i];
+      size_t next = start;
+      for (uint32_t& length : std::span(std::exchange(bag, bag + features_[i].bags), features_[i].bags)) {
+        for (const size_t end = next + length; next < end; ++next) {
+          if (ids_[next] != own) continue;
+          is_padding_[next] = true;
+          --length;
+          --id_counts_[i];
+        }
+      }
+    }
+    const auto remove = [this](auto& values) {
+      size_t kept = 0;
+      for (size_t i = 0; i < values.size(); ++i) {
+        if (!is_padding_[i]) values[kept++] = values[i];
+      }
+      values.resize(kept);
+    };
+    remove(ids_);
+    remove(weights_);
   }
 
   void AddFeature(uint64_t mode, size_t dim, std::span<const int64_t> lengths, size_t ids) {
@@ -167,8 +206,13 @@ class JaggedLookup {
     const float* vector = vectors_.as<float>();
     const std::byte* row = rows_.as<std::byte>();
     const uint8_t* status = statuses_.data();
+    std::vector<uint8_t> with_padding(is_padding_.size(), SHEAF_ROW_MISSING);
+    for (size_t i = 0; i < is_padding_.size(); ++i) {
+      if (!is_padding_[i]) with_padding[i] = *status++;
+    }
+    if (!with_padding.empty()) status = with_padding.data();
     for (size_t i = 0; i < tables_.size(); ++i) {
-      const uint32_t ids = id_counts_[i];
+      const uint32_t ids = given_counts_[i];
       const bool is_pooled = features_[i].mode != SHEAF_POOL_NONE;
       const uint32_t count = is_pooled ? features_[i].bags : ids;
       const size_t floats = count * dims_[i];
@@ -204,6 +248,8 @@ class JaggedLookup {
   std::vector<int64_t> ids_;
   std::vector<float> weights_;
   std::vector<uint32_t> id_counts_;
+  std::vector<uint32_t> given_counts_;  // with the padding
+  std::vector<bool> is_padding_;  // for each given ID, if any feature has padding
   std::vector<sheaf_pooled_feature> features_;
   std::vector<uint32_t> bags_;
   size_t floats_ = 0;
@@ -241,6 +287,9 @@ void NowKernel(uint64_t* stack, uint64_t /*inputs*/, uint64_t /*outputs*/) {
 extern "C" {
 
 void sheaf_torch_bind(const char* source, const char* cluster) { Bind(source, cluster); }
+
+// Says whether a tracer would take this thread's lookups for constants. Gives the previous setting.
+int sheaf_torch_set_freezing(int is_on) { return static_cast<int>(std::exchange(is_being_frozen, is_on != 0)); }
 
 void sheaf_torch_disconnect() { Disconnect(); }
 

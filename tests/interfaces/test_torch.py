@@ -2,6 +2,7 @@
 
 import copy
 import multiprocessing
+import os
 import pickle
 import sys
 import zipfile
@@ -13,12 +14,14 @@ from typing import Any
 import pytest
 import torch
 from torch import Tensor
+from torch._inductor.constant_folding import constant_fold
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.nn.functional import embedding_bag
-from torch.utils.cpp_extension import include_paths
+from torch.utils.cpp_extension import include_paths, library_paths
 
 import sheaf
 from sheaf.torch import Embeddings
+from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import DEADLINE_MS, PATIENCE_S, ROOT, Cluster, paused, run
 
 ROWS, DIM = 50, 8
@@ -85,7 +88,7 @@ def pickled(model: torch.nn.Module) -> Any:
     return pickle.loads(pickle.dumps(model))
 
 
-def ahead_of_time(model: Ranker) -> Any:
+def ahead_of_time(model: torch.nn.Module) -> Any:
     package = torch._inductor.aoti_compile_and_package(exported(model), package_path="ranker.pt2")
     return torch._inductor.aoti_load_package(package)
 
@@ -246,6 +249,7 @@ import sheaf.torch
 torch.ops.load_library(shutil.copy(sys.argv[2], "last.so"))
 inputs = torch.arange(6), torch.ones(6, dtype=torch.int64)
 models = torch.jit.load("sparse.pt"), torch.export.load("sparse.pt2").module()
+sheaf.torch.Embeddings(sys.argv[1], {"a": ("a", None)})  # It has the path that they were made with.
 for model in models:
     pytest.raises(RuntimeError, model, *inputs).match("set SHEAF_CLUSTER")
 os.environ["SHEAF_CLUSTER"] = sys.argv[1]
@@ -267,6 +271,112 @@ def test_a_saved_model_does_not_say_where_its_cluster_is(
         run(sys.executable, "-c", LOAD_AND_READ, cluster.folder, sheaf.torch.LIBRARY, cwd=tmp_path)
         == f"{[version] * 2}\n"
     )
+
+
+def test_a_packaged_model_fails_with_its_lookup(
+    cluster: Cluster, table: str, sparse: Embeddings, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    publish(cluster, table)
+    packaged = ahead_of_time(sparse)
+    with pytest.raises(RuntimeError):
+        packaged(BATCH[0][:6], BATCH[1])
+    assert packaged(*BATCH).version == sparse(*BATCH).version
+
+
+@pytest.mark.xfail(raises=StillBrokenError, strict=False, reason="PyTorch wakes no waiter after a failed run")
+def test_threads_may_share_a_packaged_model_whose_lookups_fail(
+    cluster: Cluster, table: str, sparse: Embeddings, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("SHEAF_CLUSTER", str(cluster.folder))
+    publish(cluster, table)
+    ahead_of_time(sparse)
+    flags = [f"-I{folder}" for folder in include_paths()]
+    flags += [f"-Wl,-L,{folder},-rpath,{folder}" for folder in (*library_paths(), f"{sys.prefix}/lib")]
+    flags += ["-Wl,--disable-new-dtags", "-ltorch_cpu", "-lc10", "-pthread"]
+    run("c++", "-std=c++20", Path(__file__).with_name("failing_rankers.cpp"), "-o", "rankers", *flags, cwd=tmp_path)
+    command = "./rankers", sheaf.torch.LIBRARY, "ranker.pt2"
+    assert run(*command, "own", PATIENCE_S // 2, cwd=tmp_path) == "4\n"
+    must_hold(run(*command, "shared", 5, cwd=tmp_path) == "4\n", "threads sleep for ever")
+
+
+def test_compiling_or_exporting_fixes_the_dimensions(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    torch.compiler.reset()
+    publish(cluster, table)
+    compiled, other, new = torch.compile(sparse, backend="aot_eager", fullgraph=True), pickled(sparse), pickled(sparse)
+    compiled(*BATCH)
+    exported(other)
+    sheaf.publish(cluster, {table: (torch.arange(ROWS), torch.ones(ROWS, 4))}, allow_reshape=True)
+    for model in compiled, other, pickled(sparse):
+        with pytest.raises(RuntimeError, match=f"made for {DIM}"):
+            model(*OTHER_BATCH)
+    assert torch.compile(new, backend="aot_eager", fullgraph=True)(*BATCH).embeddings["seen"].shape == (2, 4)
+
+
+def test_fx_refuses_to_freeze_a_scripted_lookup(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    _, version = publish(cluster, table)
+    scripted = torch.jit.script(sparse)
+    with pytest.raises(RuntimeError, match="cannot record a lookup"):
+        torch.fx.symbolic_trace(Ranker(scripted))
+    with pytest.raises(RuntimeError, match="cannot record a lookup"):
+        constant_fold(torch.fx.symbolic_trace(Ranker(sparse)))
+    assert scripted(*BATCH).version == version
+
+
+@pytest.mark.parametrize("compiler", ["deepcopy", "script", "export"])
+def test_pooling_leaves_out_the_padding(cluster: Cluster, table: str, compiler: str) -> None:
+    rows, _ = publish(cluster, table)
+    model: Any = Embeddings(cluster, features(table), deadline_ms=DEADLINE_MS, padding_idx={table: 3})
+    ids, lengths, offsets = torch.tensor([1, 3, 2, 3, 3, 4]), torch.tensor([3, 1, 2]), torch.tensor([0, 3, 4])
+    weights = torch.tensor([2.0, 4, 8, 16, 32, 64])
+    out = COMPILERS[compiler](model)(ids.repeat(3), lengths.repeat(3))
+    for name, mode in ("clicked", "sum"), ("seen", "mean"):
+        assert_same(out.embeddings[name], embedding_bag(ids, rows, offsets, mode=mode, padding_idx=3))
+        assert out.statuses[name].tolist() == [0, 1, 0, 1, 1, 0]
+    assert_same(out.embeddings["history"], rows[ids])
+    assert_same(
+        model(ids.repeat(3), lengths.repeat(3), weights.repeat(3)).embeddings["clicked"],
+        embedding_bag(ids, rows, offsets, mode="sum", padding_idx=3, per_sample_weights=weights),
+    )
+
+
+def test_lengths_that_show_unequal_batches_are_refused(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    publish(cluster, table)
+    each = [torch.ones(size, dtype=torch.int64) for size in (1, 2, 3)]
+    for lengths in each, torch.nested.nested_tensor(each, layout=torch.jagged):
+        with pytest.raises((RuntimeError, TypeError)):
+            sparse(torch.arange(6), lengths)
+        with sheaf.Client(cluster) as client, pytest.raises((sheaf.InvalidArgumentError, RuntimeError)):
+            client.lookup(sheaf.Pooled([table] * 3, torch.arange(6), lengths))
+
+
+def test_all_names_of_a_cluster_share_a_client_and_so_a_floor(
+    cluster: Cluster, table: str, sparse: Embeddings, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    publish(cluster, table)
+    sparse(*BATCH)
+    threads = set(os.listdir("/proc/self/task"))
+    (tmp_path / "link").symlink_to(cluster.folder)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("SHEAF_CLUSTER", "link")
+    for name in None, "link", cluster.folder / "client.toml":
+        Embeddings(name, features(table), deadline_ms=DEADLINE_MS)(*BATCH)
+    assert set(os.listdir("/proc/self/task")) <= threads
+
+
+def test_the_clients_of_dropped_models_are_closed(cluster: Cluster, table: str) -> None:
+    modules, threads = [], []
+    for day in range(12):
+        publish(cluster, table, model=f"daily-{day}")
+        modules.append(Embeddings(cluster, features(table), model=f"daily-{day}", deadline_ms=DEADLINE_MS))
+        modules[-1](*BATCH)
+        threads.append(len(os.listdir("/proc/self/task")))
+        sheaf.drop_model(cluster, f"daily-{day}", force=True)
+    assert threads[-1] < threads[2] + 9
+    publish(cluster, table, model="daily-0")
+    with pytest.raises(RuntimeError, match="dropped"):
+        modules[0](*BATCH)
 
 
 def test_the_operator_declares_what_pytorch_does() -> None:
