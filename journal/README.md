@@ -145,7 +145,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [files-that-look-whole](files-that-look-whole.md) | 2027-01-07 | Which damaged inputs leave evidence, and which cannot be told from sound ones. | `src/input` | Stands |
-| [input-records](input-records.md) | 2027-01-08 | A trainer seals its save, and a table's input may not lose what it had. | `src/control/input_records.h`, `src/input/seal.h` | Stands |
+| [input-records](input-records.md) | 2027-01-08 | A trainer seals its save, and a table's input may not lose what it had. | `src/control/input_records.h`, `src/input/seal.h` | Stands, but for what a seal excuses |
+| [exact-seals](exact-seals.md) | 2027-01-09 | A seal's names are exact, and it records the times by which a publish judges its files. | `src/input/seal_check.h`, `src/input/sums_file.h` | Stands |
+| [inputs-that-look-alike](inputs-that-look-alike.md) | 2027-01-09 | Input with two meanings is refused, unless one is an ordinary save. | `tests/bugs` | Stands |
 | [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md) |
 | [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
 | [reading-pytorch](reading-pytorch.md) | 2027-01-07 | Pickles are parsed as data. | `src/input/pickle.h` | Stands |

@@ -39,7 +39,7 @@ The same binary passed the tests on conda-forge's 2.10.0 and 2.14.1. CI runs onl
 ## The cluster and the dimensions
 
 A graph holds a hash of the configuration's path. The process that made the module knows what that stands for, and any other reads `SHEAF_CLUSTER`.
-A random token for each module would miss Inductor's cache at every start.
+A random token for each module would miss Inductor's cache at every start. A plain hash [let another process bind it](bugs/exported-model-leaves-its-cluster.md), so saved graphs now have a salted one.
 
 Dimensions are arguments of the operator, since a compiled graph would read past a table that had become narrower. The element type is not, so a table can be quantised under a running model.
 

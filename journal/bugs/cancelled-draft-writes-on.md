@@ -24,8 +24,7 @@ A commit that gives the checksum of its whole input needs no such rule.
 `Draft.cancel()` also went by the key, and so ended a rerun. It now names its draft, through `Publisher::Discard`. `Publisher::Cancel` and
 `sheaf draft cancel` stay with the key: a supervisor that began an earlier draft means the present one.
 
-**Left.** If the commit is asked before the rerun's own rank has written a part, the late rank's rows fill it, and nothing shows that. The
-own rank then gets `conflict`. `test_a_cancelled_jobs_command_cannot_fill_a_missing_part_of_the_rerun` is expected to fail.
+A late rank could still fill a part that the rerun's own had not written. [That was fixed later](cancelled-rank-fills-rerun.md), with the second option.
 
 **Test.** `PublisherTest.APublisherStaysWithTheDraftThatItBegan`; in `LateRequestsTest`, `OtherOutcomesDoNotEraseACancel`,
 `ACallThatWithdrawsEndsOnlyWhatItBegan`, `ARerunIsNotPublishedIfAPartHadTwoContentsInEitherOrder` and

@@ -1,0 +1,11 @@
+# Two modules of one cluster went back in version
+
+**Found by** a model tester. `Embeddings("demo")` beside `SHEAF_CLUSTER=demo` gave 78 older answers in 23 versions.
+
+**Cause.** Clients, and so floors, were kept by the text of a path.
+
+**Fix.** All names of one file share a client. Links are compared but not resolved, since a mounted secret is renewed by replacing one.
+
+**Test.** `test_all_names_of_a_cluster_share_a_client_and_so_a_floor`.
+
+Two files are two clients, as they may have different rights.
