@@ -1,6 +1,7 @@
 """Turns callers' arrays into the plain ones that the C++ library takes, without changing any value."""
 
 import contextlib
+import mmap
 import operator
 from collections.abc import Iterator
 from typing import Any, Literal, TypeAlias, get_args
@@ -58,6 +59,8 @@ def as_ids(ids: ArrayLike, subject: str | None = None) -> NDArray[np.uint64]:
     if isinstance(ids, list | tuple | range):
         # NumPy would make floats of a list that mixes negative and very large integers.
         return np.fromiter(map(_as_id, ids), np.uint64, len(ids))
+    if isinstance(ids, bytearray | mmap.mmap) or (isinstance(ids, memoryview) and ids.itemsize == 1):
+        raise InvalidArgumentError("IDs must be integers, not bytes: give them a type with np.frombuffer")
     array = _as_array(ids.detach().cpu() if _is_tensor(ids) else ids)
     if array.ndim == 0:
         raise InvalidArgumentError(f"IDs must be an array or a list of integers, not {type(ids).__name__}")

@@ -4,13 +4,15 @@ import contextlib
 import mmap
 import os
 from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 from numpy.typing import NDArray
 
 from sheaf import _native
 from sheaf.errors import InvalidArgumentError
+
+_MOST_BYTES_SKIPPED = 4 << 20
 
 
 def is_read_only_map(array: object) -> bool:
@@ -37,15 +39,37 @@ class MappedFile:
         """From the first of its bytes in the file to the last."""
         if not self._is_sparse:
             return
-        first = view.ctypes.data - self._address_of_start
-        reaches = [(size - 1) * stride for size, stride in zip(view.shape, view.strides, strict=True)]
-        start = first + sum(each for each in reaches if each < 0)
-        stop = first + sum(each for each in reaches if each > 0) + view.itemsize
-        if _native.has_hole(self._file, start, stop):
+        if _native.has_hole(self._file, *self._span_of(view)):
             raise InvalidArgumentError(
                 f"{self._name} has blocks that were never written, and read as zeros; did its writer die? "
                 "If the zeros are meant, pass np.asarray() of the map"
             )
+
+    def read(self, view: Any) -> Any:
+        """A copy of a slice. Touching the map itself would kill the process if the file had been cut short."""
+        # A copy-on-write map may have changes of its own.
+        if view.size == 0 or view.mode != "r" or not self._file.is_file():
+            return view
+        with self._file.open("rb") as file:
+            return self._read_from(file, np.asarray(view))
+
+    def _read_from(self, file: BinaryIO, view: NDArray[Any]) -> NDArray[Any]:
+        start, stop = self._span_of(view)
+        if stop - start > view.nbytes + _MOST_BYTES_SKIPPED:
+            axis = int(np.argmax(np.abs(view.strides) * (np.array(view.shape) > 1)))
+            halves = [self._read_from(file, half) for half in np.array_split(view, 2, axis)]
+            return np.concatenate(halves, axis)
+        file.seek(start)
+        if len(data := file.read(stop - start)) < stop - start:
+            raise InvalidArgumentError(f"{self._name} changed while it was being read; is it still being written?")
+        first = view.ctypes.data - self._address_of_start - start
+        return np.ndarray(view.shape, view.dtype, data, first, view.strides)
+
+    def _span_of(self, view: NDArray[Any]) -> tuple[int, int]:
+        first = view.ctypes.data - self._address_of_start
+        reaches = [(size - 1) * stride for size, stride in zip(view.shape, view.strides, strict=True)]
+        start = first + sum(each for each in reaches if each < 0)
+        return start, first + sum(each for each in reaches if each > 0) + view.itemsize
 
 
 def _descriptor_of(mapped: NDArray[Any]) -> Path | None:

@@ -1,6 +1,6 @@
 """Where the rows of one table come from. The C++ library reads a Source as one of its own row sources."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Protocol, TypeAlias
 
 import numpy as np
@@ -13,6 +13,8 @@ from sheaf.errors import InvalidArgumentError
 
 # The file or array that it comes from, its IDs, and the bytes of their rows. Both arrays are contiguous.
 Chunk: TypeAlias = tuple[str, NDArray[np.uint64], NDArray[np.uint8]]
+# Gives a map's file, which it watches.
+FileOf: TypeAlias = Callable[[ArrayLike], MappedFile]
 
 # The most that is converted or copied at a time, whatever the size of a table.
 _CHUNK_BYTES = 32 << 20
@@ -51,12 +53,17 @@ class Arrays:
 
     files: _native.SourceFiles | None = None
 
-    def __init__(self, name: str, table: ArrayLike, declared: ElementType | None) -> None:
+    def __init__(self, name: str, table: ArrayLike, declared: ElementType | None, file_of: FileOf) -> None:
         ids, vectors = _split(table)
         self.origin = f"the array of {name!r}"
         with about(f"table {name!r}"):
             check_matrix(vectors)
-            self._ids = None if ids is None else as_ids(ids)
+            self._read_ids, self._read_vectors = reader_of(ids, file_of), reader_of(vectors, file_of)
+            if is_read_only_map(ids) and np.ndim(ids) == 1:
+                as_ids(self._read_ids(ids[:1]))
+                self._ids = ids
+            else:
+                self._ids = None if ids is None else as_ids(ids)
             no_rows, self.dim, self.dtype = as_rows(vectors[:0], declared)
             if self.dim == 0:
                 raise InvalidArgumentError("the vectors have no columns")
@@ -73,22 +80,27 @@ class Arrays:
             )
 
     @staticmethod
-    def holds_integers(table: ArrayLike) -> bool:
-        return "int" in str(getattr(_split(table)[1], "dtype", ""))
-
-    @staticmethod
-    def check_files(table: ArrayLike, opened: _native.Input) -> None:
-        for each in filter(is_read_only_map, _split(table)):
-            MappedFile(each, opened).check_written(each)
+    def type_name(table: ArrayLike) -> str:
+        dtype = getattr(_split(table)[1], "dtype", "")
+        return str(getattr(dtype, "name", dtype)).removeprefix("torch.")
 
     def chunks(self) -> Iterator[Chunk]:
         for start in range(0, self.rows, self._chunk_rows):
             stop = min(start + self._chunk_rows, self.rows)
-            ids = np.arange(start, stop, dtype=np.uint64) if self._ids is None else self._ids[start:stop]
             with about(self.origin):
-                rows, _, _ = as_rows(self._vectors[start:stop], self.dtype)
+                ids = as_ids(np.arange(start, stop) if self._ids is None else self._read_ids(self._ids[start:stop]))
+                rows, _, _ = as_rows(self._read_vectors(self._vectors[start:stop]), self.dtype)
             yield self.origin, ids, rows
 
 
-def _split(table: ArrayLike) -> tuple[ArrayLike | None, ArrayLike]:
+def reader_of(array: ArrayLike, file_of: FileOf) -> Callable[[ArrayLike], ArrayLike]:
+    """What gives the values of the array or a slice of it. A read-only map's file is checked first."""
+    if not is_read_only_map(array):
+        return lambda view: view
+    file = file_of(array)
+    file.check_written(array)
+    return file.read
+
+
+def _split(table: ArrayLike) -> tuple[ArrayLike, ArrayLike]:
     return table if isinstance(table, tuple) and len(table) == 2 else (None, table)

@@ -1,5 +1,6 @@
 """Publishing a whole version in one call: from arrays, from a trainer's files, or from Parquet."""
 
+import functools
 import os
 from collections.abc import Callable, Iterable, Mapping
 from typing import TypeAlias, TypeVar, Unpack
@@ -14,8 +15,9 @@ from sheaf._arrays import (
     element_type_number,
     packed_dim,
 )
+from sheaf._mapped_files import MappedFile
 from sheaf._progress import ProgressMeter
-from sheaf._sources import Arrays, NoRows, Source
+from sheaf._sources import Arrays, NoRows, Source, reader_of
 from sheaf.errors import InvalidArgumentError
 from sheaf.parquet import ParquetTable
 from sheaf.writer import Cluster, PublishOptions, native_options
@@ -117,22 +119,21 @@ def open_input(
             f"name each that has packed rows, as in dtype={{NAME: {dtype!r}}}"
         )
     sources: dict[str, Source] = {name: NoRows() for name in deleted or {}}
+    file_of = functools.partial(MappedFile, opened=opened)
     parquet = []
     for name, table in tables.items():
         if isinstance(table, ParquetTable):
             sources[name] = files = table._open(name, opened)
             parquet.append(files)
         else:
-            sources[name] = Arrays(name, table, types.get(name))
-            Arrays.check_files(table, opened)
+            sources[name] = Arrays(name, table, types.get(name), file_of)
     if delta and parquet and not set.intersection(*(files.seals for files in parquet)):
         _native.check_delta_has_no_old_table([files.dated for files in parquet])
     for name, source in sorted(sources.items()):
         if source.rows == 0 and not delta:
             raise InvalidArgumentError(f"{source.origin} has no rows")
         gone = (deleted or {}).get(name, ())
-        Arrays.check_files(gone, opened)
-        ids = as_ids(gone, name)
+        ids = as_ids(reader_of(gone, file_of)(gone), name)
         shape = source.dim, element_type_number(source.dtype)
         if (declared := types.get(name)) in ROWWISE_TYPES and declared != source.dtype and source.dim:
             with about(source.origin):
@@ -163,10 +164,11 @@ def declared_types(
             raise InvalidArgumentError(f"dtype names {min(unknown)!r}, which is not among the arrays")
         return dtype
     # Whoever holds one table's bfloat16 values as such, or as voids, may mean another's integers as integers.
-    integers = [name for name, table in arrays.items() if Arrays.holds_integers(table)]
-    if 0 < len(integers) < len(arrays) and dtype in ("bfloat16", "float16"):
+    found = {name: Arrays.type_name(table) for name, table in arrays.items()}
+    integers = sorted((name for name in arrays if "int" in found[name]), key=found.__getitem__)
+    if integers and len(arrays) > 1 and {*found.values()} != {"uint16"} and dtype in ("bfloat16", "float16"):
         raise InvalidArgumentError(
-            f"table {integers[0]!r} holds integers, unlike the others: "
+            f"table {integers[0]!r} holds integers, which may be meant as such: "
             f"name the tables that hold {dtype}, as in dtype={{NAME: {dtype!r}}}"
         )
     return dict.fromkeys(tables if dtype in ROWWISE_TYPES else arrays, dtype)

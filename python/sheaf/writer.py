@@ -9,8 +9,9 @@ from collections.abc import Iterator, Mapping
 from typing import Any, TypeAlias, TypedDict, Unpack
 
 from sheaf import _native
-from sheaf._arrays import ArrayLike, ElementType, about, as_ids, as_rows, element_type_number
+from sheaf._arrays import ArrayLike, ElementType, about, as_ids, as_rows, check_matrix, element_type_number
 from sheaf._mapped_files import MappedFile, is_read_only_map
+from sheaf._sources import Arrays, reader_of
 from sheaf.errors import InvalidArgumentError, SheafError
 
 Cluster: TypeAlias = str | os.PathLike[str]
@@ -132,23 +133,33 @@ class PartWriter:
         bits of bfloat16 or float16 values, or that uint8 holds packed rows of a row-wise type.
         """
         with self._reading(ids, vectors):
-            plain_ids = as_ids(ids)
-            rows, dim, element_type = as_rows(vectors, dtype)
-            if len(plain_ids) != len(rows):
-                raise InvalidArgumentError(
-                    f"table {table!r} has {len(plain_ids)} IDs but {len(rows)} vectors"
-                )
-            self._open().write(table, plain_ids, rows, dim, element_type_number(element_type))
+            for plain_ids, rows, dim, element_type in self._pieces(table, ids, vectors, dtype):
+                self._open().write(table, plain_ids, rows, dim, element_type_number(element_type))
 
     def delete(self, table: str, ids: ArrayLike) -> None:
         """Removes rows in a Patch. An ID that has no row is fine."""
         with self._reading(ids):
-            self._open().delete(table, as_ids(ids))
+            self._open().delete(table, as_ids(reader_of(ids, self._file_of)(ids)))
+
+    def _pieces(
+        self, table: str, ids: ArrayLike, vectors: ArrayLike, dtype: ElementType | None
+    ) -> Iterator[tuple[ArrayLike, ArrayLike, int, ElementType]]:
+        plain_ids = as_ids(reader_of(ids, self._file_of)(ids))
+        if is_read_only_map(vectors):
+            mapped = Arrays(table, (plain_ids, vectors), dtype, self._file_of)
+            yield from ((some, rows, mapped.dim, mapped.dtype) for _, some, rows in mapped.chunks())
+            return
+        if hasattr(vectors, "shape"):
+            check_matrix(vectors)
+        rows, dim, element_type = as_rows(vectors, dtype)
+        if len(plain_ids) != len(rows):
+            raise InvalidArgumentError(f"table {table!r} has {len(plain_ids)} IDs but {len(rows)} vectors")
+        yield plain_ids, rows, dim, element_type
 
     @contextlib.contextmanager
     def _reading(self, *arrays: ArrayLike) -> Iterator[None]:
         """The file of each map among them must stay as it is. The map may be gone by the part's end."""
-        watches = [self._check_map(each) for each in arrays if is_read_only_map(each)]
+        watches = [self._watch(each)[1] for each in arrays if is_read_only_map(each)]
         yield
         try:
             for opened in watches:
@@ -157,7 +168,10 @@ class PartWriter:
             self._spoilt_by = str(error)
             raise
 
-    def _check_map(self, view: Any) -> _native.Input:
+    def _file_of(self, view: Any) -> MappedFile:
+        return self._watch(view)[0]
+
+    def _watch(self, view: Any) -> tuple[MappedFile, _native.Input]:
         if view._mmap not in self._maps:
             opened = _native.Input(False, [])
             if other := next(iter(self._maps.values()), None):
@@ -165,9 +179,7 @@ class PartWriter:
             file = MappedFile(view, opened)
             opened.check_files()
             self._maps[view._mmap] = file, opened
-        file, opened = self._maps[view._mmap]
-        file.check_written(view)
-        return opened
+        return self._maps[view._mmap]
 
     def _finish(self) -> None:
         for _, opened in list(self._maps.values()):

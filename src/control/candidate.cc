@@ -237,6 +237,7 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
       SHEAF_TRY(CheckWhole(draft, entry.name, digest));
       SHEAF_TRY(CheckRowCount(draft, *draft.FindTable(entry.name),
                               old == before.end() ? nullptr : &old->second.entry, digest.rows));
+      SHEAF_TRY(CheckNotEmptied(catalog, draft, entry.name, digest.rows));
     }
     entry.rows = digest.rows;
     candidate.tables[i].digest = digest;

@@ -133,6 +133,14 @@ Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table,
                " different ones", kMayHaveLostFiles);
 }
 
+Status CheckNotEmptied(const Catalog& catalog, const DraftRecord& draft, const std::string& table, uint64_t rows) {
+  if (rows > 0 || draft.allow_shrink) return {};
+  const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, draft.model, draft.terms.predecessor, table);
+  if (!earlier || earlier->entry.rows == 0) return {};
+  return Error(Code::kInvalidArgument, "table ", table, earlier->where, " has ", earlier->entry.rows,
+               " rows, but would have none: if that is meant, pass --allow-shrink");
+}
+
 void KeepHabits(TableRecord& restored, const TableRecord& withdrawn, std::optional<uint64_t> since) {
   if (withdrawn.replaced_in > since) KeepHabitsOfWholes(restored, withdrawn);
   if (withdrawn.changed_in > since) KeepHabitsOfDeltas(restored, withdrawn);

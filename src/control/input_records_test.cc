@@ -265,6 +265,42 @@ TEST_F(InputRecordsTest, IdsThatPartsRepeatDoNotMakeUpForLostFiles) {
   EXPECT_EQ(CheckRowCount(draft, draft.tables[0], nullptr, kRows - 1).code(), Code::kInvalidArgument);
 }
 
+TEST_F(InputRecordsTest, ANewModelsTableNeedsRowsIfItsPredecessorsHadSome) {
+  Publish(Whole("ctr-1", std::nullopt));
+  cluster_.rows_in_next_table = 0;
+  EXPECT_THAT(cluster_.Publish(Whole("ctr-2", std::nullopt)), FailsWith(Code::kInvalidArgument, "would have none"));
+}
+
+TEST_F(InputRecordsTest, ARerunDoesNotInheritTheWaiversOfAnOpenDraft) {
+  Publish(Whole("m", std::nullopt));
+  BeginDraft lenient = Whole("m", std::nullopt);
+  BeginDraft strict = lenient;
+  lenient.allow_shrink = lenient.allow_numbering = strict.tables[0].exact = true;
+  for (const BeginDraft& request : {lenient, strict, lenient})
+    ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginDraft, request).ok());
+  cluster_.Elect();
+  const DraftRecord draft = cluster_.Saved().drafts[0];
+  EXPECT_FALSE(draft.allow_shrink || draft.terms.allow_numbering);
+  EXPECT_FALSE(CheckDeclaredRows(draft, "a", kRows - 1).ok());
+}
+
+TEST_F(InputRecordsTest, APublisherThatKnowsNoQuantisedRowsIsToldToUpgrade) {
+  const auto check = [&](size_t bytes_not_sent) {
+    std::string request(AsText(Encode(Whole("m", std::nullopt))));
+    request.resize(request.size() - bytes_not_sent);
+    Store(std::as_writable_bytes(std::span(request)).data(), static_cast<uint32_t>(request.size() - sizeof(uint32_t)));
+    return CheckSenderReadsModel(cluster_.Saved(), AsBytes(request), {}).code();
+  };
+  const size_t since_like = sizeof(uint32_t);  // It is the last field, and empty.
+  Publish(Whole("m", std::nullopt));
+  EXPECT_EQ(check(since_like), Code::kOk);
+  BeginDraft packed = Whole("m", std::nullopt);
+  packed.tables[0] = {.name = "packed", .shape = TableShape{16, ElementType::kInt8Rowwise}};
+  Publish(packed);
+  EXPECT_EQ(check(since_like), Code::kPermissionDenied);
+  EXPECT_EQ(check(0), Code::kOk);
+}
+
 TEST_F(InputRecordsTest, ATableNeedsAPart) {
   BeginDraft request = Whole("m", std::nullopt);
   request.parts = 0;

@@ -137,6 +137,15 @@ DraftTerms TermsOf(const BeginDraft& request) {
   return terms;
 }
 
+Status JoinDraft(const Term& term, const BeginDraft& request, DraftRecord& draft) {
+  SHEAF_TRY(CheckIntent(term.catalog, request, draft.terms.predecessor));
+  draft.allow_shrink &= request.allow_shrink;
+  draft.terms.allow_numbering &= request.allow_numbering;
+  draft.terms.declared_rows.merge(TermsOf(request).declared_rows);
+  RecordFiles(term, request, draft);
+  return {};
+}
+
 void PatchWherePossible(const Catalog& catalog, DraftRecord& draft) {
   for (DraftTable& table : draft.tables) {
     const std::optional<EarlierTable> served = FindServed(catalog, draft.model, table.entry.name);

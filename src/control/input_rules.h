@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <string>
 
+#include "control/term.h"
 #include "protocol/draft_messages.h"
 
 namespace sheaf {
@@ -16,6 +17,10 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::strin
 
 // What the checks below need to remember of the request.
 DraftTerms TermsOf(const BeginDraft& request);
+
+// For a request with an open draft's key, whose files and flags may differ from the first try's. The stricter
+// terms hold.
+Status JoinDraft(const Term& term, const BeginDraft& request, DraftRecord& draft);
 
 // For a diff: makes a patch of each replacement whose table is served with the same shape.
 void PatchWherePossible(const Catalog& catalog, DraftRecord& draft);

@@ -151,10 +151,9 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
   if (WasCancelled(term_.catalog, request)) return Cancelled();
   SHEAF_ASSIGN(const bool known, IsRetry(term_.catalog, request));
   if (known && !request.dry_run) {
-    // A rerun's files may differ from those with which the draft began.
-    const DraftRecord* open = FindOpen({{}, request.key, request.model});
-    if (open != nullptr && !open->commit_requested)
-      SHEAF_TRY(CheckFiles(term_.catalog, request, open->terms.predecessor));
+    DraftRecord* open = FindOpen({{}, request.key, request.model});
+    if (open != nullptr && open->kind == DraftKind::kPublish && !open->commit_requested)
+      SHEAF_TRY(JoinDraft(term_, request, *open));
     return std::optional<DraftStatus>();
   }
   SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request, scope));

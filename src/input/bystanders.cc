@@ -200,6 +200,14 @@ ArrayRole RoleOfFile(const fs::path& file) {
   return RoleNamed(ParsePartName(file.stem().string()).stem).value_or(nullptr);
 }
 
+std::string NameWithin(const fs::path& place, const std::string& name) { return Cat(NormalPath(place).filename(), "/", name); }
+
+// `place` is the folder or the file that has something of this name.
+bool Matches(const std::string& pattern, const fs::path& place, const std::string& name) {
+  return MatchesAny({pattern}, name) ||
+         (pattern.find('/') != std::string::npos && MatchesAny({pattern}, NameWithin(place, name)));
+}
+
 Status CheckAgree(const HeaderNote& one, const HeaderNote& other) {
   if (one.value == other.value) return {};
   return Error(Code::kInvalidArgument, one.file, " and ", other.file, " differ in the note '", one.key,
@@ -249,7 +257,7 @@ bool Bystanders::Skips(const fs::path& entry) {
   // "*.json" is meant for settings and "model.*" for tensors. Neither may take an index's checks with it.
   const auto skips = [&](const std::string& pattern) {
     const bool spares_it = IsIndexOfFiles(entry) && pattern.find("index") == std::string::npos;
-    return !spares_it && MatchesAny({pattern}, entry.filename().string());
+    return !spares_it && Matches(pattern, entry.parent_path(), entry.filename());
   };
   if (std::ranges::none_of(skip_, skips)) return false;
   skipped_.push_back(entry);
@@ -257,16 +265,25 @@ bool Bystanders::Skips(const fs::path& entry) {
 }
 
 bool Bystanders::Skips(const ArrayFile& tensor) {
-  if (!MatchesAny(skip_, tensor.tensor)) return false;
+  const auto skips = [&](const std::string& pattern) { return Matches(pattern, tensor.path, tensor.tensor); };
+  if (std::ranges::none_of(skip_, skips)) return false;
   skipped_.emplace_back(tensor.tensor);
   return true;
+}
+
+void Bystanders::Protect(const fs::path& place, const std::string& name) { protected_[name].insert(place); }
+
+std::string Bystanders::FlagToSkip(const fs::path& place, const std::string& name) const {
+  const auto others = protected_.find(name);
+  const bool clashes = others != protected_.end() && others->second != std::set{place};
+  return SkipFlag(clashes ? NameWithin(place, name) : name);
 }
 
 Status Bystanders::Refuse(const fs::path& entry) {
   if (Skips(entry)) return {};
   return Error(Code::kInvalidArgument, ExplainFormat(entry).value_or(RefuseUnread(entry)).message(),
                ". Sheaf reads IDs from ids.npy and deletes from deleted.npy. To publish without it, give ",
-               SkipFlag(entry.filename().string()));
+FlagToSkip(entry.parent_path(), entry.filename()));
 }
 
 void Bystanders::AddTensors(std::span<const Tensor> tensors) {

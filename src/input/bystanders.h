@@ -51,6 +51,10 @@ class Bystanders {
   // Whether the caller said to pass it over, which is then noted.
   bool Skips(const std::filesystem::path& entry);
   bool Skips(const ArrayFile& tensor);
+  // Notes that the folder or file `place` has a table or a part of this name.
+  void Protect(const std::filesystem::path& place, const std::string& name);
+  // The flag that skips this name in `place`, and nothing that is protected elsewhere.
+  std::string FlagToSkip(const std::filesystem::path& place, const std::string& name) const;
   // For an entry that nothing excuses, as in a table's own folder. Fails unless the caller skips it.
   Status Refuse(const std::filesystem::path& entry);
 
@@ -78,6 +82,7 @@ class Bystanders {
   void LookIntoFolder(const std::filesystem::path& folder, const std::string& top, int depth);
 
   std::set<std::string> skip_;
+  std::map<std::string, std::set<std::filesystem::path>> protected_;
   std::vector<Bystander> common_;
   std::map<std::filesystem::path, std::vector<Bystander>> by_owner_;
   std::map<std::pair<std::filesystem::path, std::string>, HeaderNote> first_notes_;  // By series and key.

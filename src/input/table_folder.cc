@@ -30,6 +30,9 @@ class PartFinder {
 
   Result<std::vector<PartFiles>> Find(bool marked_finished) {
     SHEAF_ASSIGN(const Listing listing, ListFolder(folder_, watch_));
+    for (const fs::path& subfolder : listing.folders) {
+      if (IsPartsFolder(subfolder)) bystanders_.Protect(subfolder.parent_path(), subfolder.filename());
+    }
     SHEAF_TRY(AddFiles(listing, std::nullopt));
     for (const fs::path& subfolder : listing.folders) SHEAF_TRY(AddPartFolder(subfolder));
     if (parts_.empty()) return NoData(folder_, listing);
@@ -85,7 +88,7 @@ class PartFinder {
     return Error(
         Code::kInvalidArgument, subfolder,
         " is not a part of its table, which would be named like part-3-of-8. To publish without it, give ",
-        SkipFlag(subfolder.filename().string()));
+        bystanders_.FlagToSkip(folder_, subfolder.filename()));
   }
 
   // `enclosing` is the number of the part's own folder, if the files are in one.
@@ -152,7 +155,7 @@ class PartFinder {
                    role && !tensor.needs_skip ? " is tied to another tensor, and may be only a slice of it"
                    : tensor.objection.empty() ? " is neither vectors nor named ids or deleted"
                                               : Cat(" ", tensor.objection),
-                   ". To publish without it, give ", SkipFlag(tensor.tensor));
+                   ". To publish without it, give ", bystanders_.FlagToSkip(tensor.path, tensor.tensor));
     }
     return Add(*role, std::move(tensor), number);
   }
@@ -273,7 +276,7 @@ class PartFinder {
         return NamedForAnother(
             *part.deleted,
             Cat("If these are its deletes, name the tensor 'deleted'. To publish without it, give ",
-                SkipFlag(part.deleted->tensor)));
+                bystanders_.FlagToSkip(part.deleted->path, part.deleted->tensor)));
       }
     }
     return {};

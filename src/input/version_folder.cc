@@ -55,6 +55,10 @@ class TableFinder {
     const std::vector<Tensor> tensors =
         NameTensors(checkpoint.arrays, [this](const std::string& name) { return AnswersToChoice(name); });
     if (options_.only.empty()) SHEAF_TRY(CheckNamesAreClear(tensors));
+    for (const Tensor& tensor : tensors) {
+      if (tensor.name.role && !tensor.array.needs_skip) bystanders_.Protect(tensor.array.path, tensor.array.tensor);
+    }
+    for (const fs::path& folder : listing_.folders) bystanders_.Protect(folder.parent_path(), folder.filename());
     SHEAF_TRY(CheckNoneIsUnreadable(tensors));
     std::set<std::string> found = TablesAmong(tensors);
     for (const fs::path& folder : listing_.folders) found.insert(folder.filename().string());
@@ -148,11 +152,15 @@ class TableFinder {
            });
   }
 
-  Result<PartsByTable> OneTable(const std::string& name) {
+  Result<PartsByTable> OneTable(const std::string& choice) {
+    const size_t equals = choice.find('=');
+    const std::string name = choice.substr(0, equals);
+    if (equals != std::string::npos)
+      SHEAF_TRY(ChooseTables({choice}, {is_folder_ ? NormalPath(path_).filename() : path_.stem()}).status().Within(path_.string()));
     if (!is_folder_ && path_.extension() != ".npy") {
       return Error(Code::kInvalidArgument, path_, " is only half of a table; give its folder");
     }
-    tables_[name] = {.source = name, .folder = path_};
+    tables_[name] = {.source = choice.substr(equals + 1), .folder = path_};
     SHEAF_ASSIGN(tables_[name].parts,
                  is_folder_ ? PartsIn(path_, name) : PartsOfOneArray(path_, options_.skip));
     return std::move(tables_);
@@ -189,7 +197,7 @@ class TableFinder {
       if (!array.needs_skip && !(array.opaque && !tensor.name.role && AnswersToChoice(tensor.name.module)))
         continue;
       return Error(Code::kInvalidArgument, array.Name(), " ", array.objection,
-                   ". To publish without it, give ", SkipFlag(array.tensor));
+                   ". To publish without it, give ", bystanders_.FlagToSkip(array.path, array.tensor));
     }
     return {};
   }

@@ -106,3 +106,18 @@ def test_another_tables_ids_of_the_same_length_are_not_taken(shared: Cluster, tm
     np.savez(tmp_path / "user" / "m.npz", **tensors)
     must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "users' rows under items' IDs")
     assert sheaf.publish_files(shared, tmp_path, skip=["item.ids:name"])
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals the save of a numbered table")
+def test_a_first_save_that_lost_its_ids_is_refused(shared: Cluster, tmp_path: Path) -> None:
+    save(tmp_path / "first", new_rows([7, 9]))
+    (tmp_path / "first/ids.npy").unlink()
+    must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "the row of the ID 7 for the ID 0")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="they equal two ranks' rows")
+def test_column_halves_that_are_named_as_parts_are_not_joined_by_row(shared: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "halves").mkdir()
+    for number, half in enumerate(np.hsplit(np.eye(4, dtype=np.float32), 2)):
+        np.save(tmp_path / f"halves/vectors-{number}-of-2.npy", half)
+    must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "twice the rows, of half the width")

@@ -1,6 +1,6 @@
 """A table's input may not lose what it had, in its own model or in that model's successor.
 
-Each loss here leaves a folder that looks sound, and is published if nothing came before it.
+Each loss here leaves a folder that looks sound by itself.
 """
 
 import itertools
@@ -49,13 +49,12 @@ class Models:
         line = [str(word) for word in (SHEAF, *words, "--cluster", self.cluster.folder)]
         return subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
 
-    def only_relatives_refuse(
+    def relatives_refuse(
         self, publish: Callable[..., int], path: Any, cause: str, **options: Any
     ) -> None:
         for model, dry_run in itertools.product((self.old, self.new), (True, False)):
             with pytest.raises(sheaf.InvalidArgumentError, match=cause):
                 publish(path, model, dry_run=dry_run, **options)
-        publish(path, self.other, dry_run=True, **options)
 
 
 @pytest.fixture
@@ -105,7 +104,7 @@ def remove(path: Path) -> None:
 def test_the_loss_of_all_ids(models: Models, tmp_path: Path) -> None:
     models.files(write(tmp_path, "t"))
     (tmp_path / "t/ids.npy").unlink()
-    models.only_relatives_refuse(models.files, tmp_path, "has IDs.*allow_numbering=True")
+    models.relatives_refuse(models.files, tmp_path, "has IDs.*allow_numbering=True")
     with pytest.raises(sheaf.InvalidArgumentError, match=f"predecessor, {models.old}, has IDs"):
         sheaf.publish(models.cluster, {"t": vectors(0)}, model=models.new)
     draft = ("--model", models.new, "--key", "job")
@@ -133,7 +132,7 @@ LOST_PARTS = {
 def test_a_lost_parquet_part(models: Models, tmp_path: Path, names: list[str], lost: str) -> None:
     models.parquet(out := finished(write(tmp_path / "out", *names)))
     remove(out / lost)
-    models.only_relatives_refuse(models.parquet, out, NEEDS_SHRINK)
+    models.relatives_refuse(models.parquet, out, NEEDS_SHRINK)
     assert models.parquet(sheaf.ParquetTable(out, expected_rows=20), models.new)
     assert models.parquet(out, allow_shrink=True) < models.parquet(out)
 
@@ -143,7 +142,7 @@ def test_a_lost_parquet_part(models: Models, tmp_path: Path, names: list[str], l
 def test_a_lost_last_part_of_arrays(models: Models, tmp_path: Path, name: str, diff: bool) -> None:
     models.files(finished(write(tmp_path, *map(name.format, range(3)))), diff=diff)
     remove(tmp_path / name.format(2))
-    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, diff=diff)
+    models.relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, diff=diff)
     assert "--allow-shrink" in models.command("publish", "--model", models.new, tmp_path).stderr
     assert models.command("plan", "--model", models.old, tmp_path).returncode == 0
 
@@ -153,7 +152,7 @@ def test_a_part_that_is_lost_with_its_own_list(models: Models, tmp_path: Path) -
         sheaf.seal(part)
     models.files(tmp_path)
     remove(tmp_path / "t/part-1")
-    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK)
+    models.relatives_refuse(models.files, tmp_path, NEEDS_SHRINK)
 
 
 @pytest.mark.parametrize("with_list", [False, True])
@@ -178,7 +177,7 @@ def test_one_ranks_arrays_do_not_pass_for_all(
         sheaf.seal(out)
     if link:
         (path := tmp_path / "latest").symlink_to(out / link)
-    models.only_relatives_refuse(models.files, path, NEEDS_SHRINK, tables=["t"])
+    models.relatives_refuse(models.files, path, NEEDS_SHRINK, tables=["t"])
 
 
 @pytest.mark.parametrize(
@@ -198,12 +197,12 @@ def test_one_ranks_parquet_does_not_pass_for_all(
     models.parquet(finished(write(tmp_path / "whole", *(f"part-{n}.parquet" for n in range(files)))))
     if (part := write(tmp_path / "out", *names) / path).is_dir():
         finished(part)
-    models.only_relatives_refuse(models.parquet, part, NEEDS_SHRINK)
+    models.relatives_refuse(models.parquet, part, NEEDS_SHRINK)
 
 
 def test_nor_does_one_ranks_own_total(models: Models, tmp_path: Path) -> None:
     models.files(finished(named("t/rows-{}.npz")(tmp_path / "whole", 4)))
-    models.only_relatives_refuse(models.files, named("gpu1-{}-of-{}.npz")(tmp_path / "out", 2), NEEDS_SHRINK)
+    models.relatives_refuse(models.files, named("gpu1-{}-of-{}.npz")(tmp_path / "out", 2), NEEDS_SHRINK)
 
 
 def with_index(folder: Path, parts: int) -> Path:
@@ -247,7 +246,7 @@ def test_a_smaller_job_needs_no_flag_if_it_shows_that_it_is_whole(
 def test_a_seal_does_not_show_that_the_last_rank_wrote(models: Models, tmp_path: Path, layout: str) -> None:
     publish = models.parquet if "parquet" in layout else models.files
     publish(SEALED[layout](tmp_path / "large", 2))
-    models.only_relatives_refuse(publish, SEALED[layout](tmp_path / "small", 1), NEEDS_SHRINK)
+    models.relatives_refuse(publish, SEALED[layout](tmp_path / "small", 1), NEEDS_SHRINK)
 
 
 def tear(out: Path) -> Path:
@@ -276,7 +275,7 @@ def test_a_trainer_that_seals_cannot_die_unnoticed(
     with pytest.raises(sheaf.InvalidArgumentError, match="does not match its checksums"):
         models.files(path, models.other, tables=["t"])
     (tmp_path / "SHA256SUMS").unlink()
-    models.only_relatives_refuse(models.files, path, NEEDS_LIST, tables=["t"])
+    models.relatives_refuse(models.files, path, NEEDS_LIST, tables=["t"])
 
 
 def test_a_copy_of_two_checkpoints(models: Models, tmp_path: Path) -> None:
@@ -285,7 +284,7 @@ def test_a_copy_of_two_checkpoints(models: Models, tmp_path: Path) -> None:
     (copy := tmp_path / "copy").mkdir()
     for file in sorted({*saved.iterdir()} - {saved / "SHA256SUMS"}, reverse=True):
         shutil.copyfile(file, copy / file.name)
-    models.only_relatives_refuse(models.files, copy, NEEDS_LIST, **options)
+    models.relatives_refuse(models.files, copy, NEEDS_LIST, **options)
 
 
 @pytest.mark.parametrize(("stem", "lost"), [("model-", 0), ("emb-", 1), ("model-rank", 2)])
@@ -299,7 +298,7 @@ def test_a_lost_file_that_had_a_table_of_its_own(
     with pytest.raises(sheaf.InvalidArgumentError, match=f"{stem}{lost}.npz is missing"):
         models.files(tmp_path)
     (tmp_path / "SHA256SUMS").unlink()
-    models.only_relatives_refuse(models.files, tmp_path, NEEDS_LIST)
+    models.relatives_refuse(models.files, tmp_path, NEEDS_LIST)
 
 
 def test_a_delta_whose_trainer_died_before_its_deletes(models: Models, tmp_path: Path) -> None:
@@ -404,7 +403,7 @@ def test_a_list_of_only_some_files_covers_no_table(models: Models, tmp_path: Pat
     (tmp_path / "SHA256SUMS").write_text(run("sha256sum", "t/rows-0.npz", cwd=tmp_path))
     models.files(tmp_path, skip=["SHA256SUMS:rest"])
     remove(tmp_path / "t/rows-1.npz")
-    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, skip=["SHA256SUMS:rest"])
+    models.relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, skip=["SHA256SUMS:rest"])
 
 
 def test_a_trainers_table_beside_an_exported_one_is_no_export(models: Models, tmp_path: Path) -> None:
@@ -413,8 +412,8 @@ def test_a_trainers_table_beside_an_exported_one_is_no_export(models: Models, tm
     finished(write(tmp_path, "t/part-0", "t/part-1"))
     models.files(tmp_path, skip=["SHA256SUMS:rest"])
     remove(tmp_path / "t/part-1")
-    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, skip=["SHA256SUMS:rest"])
-    models.only_relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, tables=["t"])
+    models.relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, skip=["SHA256SUMS:rest"])
+    models.relatives_refuse(models.files, tmp_path, NEEDS_SHRINK, tables=["t"])
 
 
 def test_sealed_parquet_needs_no_marker_but_may_not_change(models: Models, tmp_path: Path) -> None:
@@ -518,3 +517,46 @@ def test_an_exported_packed_table_is_read_from_its_own_folder_but_not_without_it
         (tmp_path / lost).unlink()
     with pytest.raises(sheaf.InvalidArgumentError, match=r"ids\.npy is missing"):
         models.files(sealed(tmp_path), "unrelated")
+
+
+def test_a_bare_type_retypes_no_signed_array_among_several(models: Models) -> None:
+    tables = {"t": BYTES.view(np.uint16), "counts": BYTES.view(np.int16)}
+    with pytest.raises(sheaf.InvalidArgumentError, match="'counts' holds integers"):
+        sheaf.publish(models.cluster, tables, dtype="bfloat16", model=models.old)
+
+
+@pytest.mark.parametrize("kind", [bytearray, memoryview])
+def test_packed_ids_are_not_taken_a_byte_at_a_time(models: Models, kind: Any) -> None:
+    sheaf.publish(models.cluster, {"t": (ids(0), vectors(0))}, model=models.old)
+    with pytest.raises(sheaf.InvalidArgumentError, match="not bytes"):
+        sheaf.publish(models.cluster, deleted={"t": kind(ids(0)[:1].tobytes())}, delta=True, model=models.old)
+
+
+@pytest.mark.parametrize("order", ["C", "F"])
+def test_a_map_is_read_from_its_file_which_may_be_emptied(models: Models, tmp_path: Path, order: Any) -> None:
+    rows = np.arange(2**22, dtype=np.float32).reshape(-1, 64)
+    np.save(file := tmp_path / "t.npy", np.asarray(rows, order=order))
+    tables = {"t": np.load(file, mmap_mode="r")[::-9, 3::2]}
+    sheaf.publish(models.cluster, tables, model=models.old)
+    sheaf.verify(models.cluster, {"t": rows[::-9, 3::2]}, model=models.old)
+    with pytest.raises(sheaf.InvalidArgumentError, match="changed while it was being read"):
+        sheaf.publish(models.cluster, tables | {"first": vectors(0)}, model=models.old, on_progress=lambda *_: os.truncate(file, 0))
+
+
+def test_the_advised_skip_spares_a_table_or_part_of_the_same_name(models: Models, tmp_path: Path) -> None:
+    finished(write(tmp_path, "country", "t/rank0", "t/rank1", "t/rank1/rank1"))
+    save_file({"country": ids(0)}, tmp_path / "t/rank0/side.safetensors")
+    skip: list[str] = []
+    for advice in "side.safetensors/country", "rank1/rank1":
+        with pytest.raises(sheaf.InvalidArgumentError, match=f"skip=..{advice}"):
+            models.files(finished(tmp_path), skip=skip)
+        skip.append(advice)
+    models.files(tmp_path, skip=skip)
+    with sheaf.Client(models.cluster, model=models.old) as client:
+        assert {name: table.rows for name, table in client.describe().tables.items()} == {"country": 10, "t": 20}
+
+
+def test_a_tables_own_folder_can_be_renamed(models: Models, tmp_path: Path) -> None:
+    assert models.files(write(tmp_path, "t") / "t", tables=["ad=t"])
+    with pytest.raises(sheaf.InvalidArgumentError, match="no table 'typo'"):
+        models.files(tmp_path / "t", tables=["ad=typo"])

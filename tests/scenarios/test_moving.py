@@ -109,6 +109,19 @@ def test_a_running_client_finds_nodes_that_have_all_moved_at_once(unstarted: Clu
         assert eventually(reads)
 
 
+def test_an_open_part_follows_nodes_that_move(unstarted: Cluster, move: Move) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 1, "--routers", 1)
+    cluster.publish({"t": (table := new_rows(range(100)))})
+    draft = sheaf.Draft(cluster.path, {"t": sheaf.Patch()})
+    with draft.part() as part:
+        for name in cluster.names("shard"):
+            move(name)
+        part.delete("t", [7])
+    del table[7]
+    cluster.assert_serves(draft.commit(), {"t": table})
+
+
 def client_of_routers(cluster: Cluster, path: LookupPath) -> sheaf.Client:
     """Its file names the routers and nothing else."""
     cluster.up("--shards", 1, "--routers", 2, "--router-threads", 1)
