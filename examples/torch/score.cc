@@ -32,7 +32,8 @@ int main(int argc, char** argv) try {
   const c10::InferenceMode no_gradients;
   if (file.ends_with(".pt2")) {
     ScoreThroughACutOver([&](const Tensors& in) {
-      // One for each thread: after a failed run, PyTorch does not wake the threads that wait for a shared one.
+      // One for each thread: after a failed run, PyTorch does not wake the threads that wait for a shared
+      // one.
       thread_local torch::inductor::AOTIModelPackageLoader ranker(file);
       return ranker.run(in);
     });

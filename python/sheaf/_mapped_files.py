@@ -61,7 +61,9 @@ class MappedFile:
             return np.concatenate(halves, axis)
         file.seek(start)
         if len(data := file.read(stop - start)) < stop - start:
-            raise InvalidArgumentError(f"{self._name} changed while it was being read; is it still being written?")
+            raise InvalidArgumentError(
+                f"{self._name} changed while it was being read; is it still being written?"
+            )
         first = view.ctypes.data - self._address_of_start - start
         return np.ndarray(view.shape, view.dtype, data, first, view.strides)
 

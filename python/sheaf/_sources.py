@@ -88,7 +88,9 @@ class Arrays:
         for start in range(0, self.rows, self._chunk_rows):
             stop = min(start + self._chunk_rows, self.rows)
             with about(self.origin):
-                ids = as_ids(np.arange(start, stop) if self._ids is None else self._read_ids(self._ids[start:stop]))
+                ids = as_ids(
+                    np.arange(start, stop) if self._ids is None else self._read_ids(self._ids[start:stop])
+                )
                 rows, _, _ = as_rows(self._read_vectors(self._vectors[start:stop]), self.dtype)
             yield self.origin, ids, rows
 

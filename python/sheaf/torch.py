@@ -154,7 +154,9 @@ def _padding(features: Mapping[str, tuple[str, PoolMode]], ids: Mapping[str, int
             raise InvalidArgumentError(f"padding_idx names {table!r}, which is no feature's table")
         # PyTorch counts a negative one from the table's end, where Sheaf would see an ID.
         if not 0 <= padding < 2**63:
-            raise InvalidArgumentError(f"padding_idx must count from 0, as a module's attribute does, not be {padding}")
+            raise InvalidArgumentError(
+                f"padding_idx must count from 0, as a module's attribute does, not be {padding}"
+            )
     pairs = [(i, int(ids[table])) for i, (table, _) in enumerate(features.values()) if table in ids]
     return [number for pair in pairs for number in pair]
 

@@ -133,9 +133,11 @@ Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table,
                " different ones", kMayHaveLostFiles);
 }
 
-Status CheckNotEmptied(const Catalog& catalog, const DraftRecord& draft, const std::string& table, uint64_t rows) {
+Status CheckNotEmptied(const Catalog& catalog, const DraftRecord& draft, const std::string& table,
+                       uint64_t rows) {
   if (rows > 0 || draft.allow_shrink) return {};
-  const std::optional<EarlierTable> earlier = FindEarlierTable(catalog, draft.model, draft.terms.predecessor, table);
+  const std::optional<EarlierTable> earlier =
+      FindEarlierTable(catalog, draft.model, draft.terms.predecessor, table);
   if (!earlier || earlier->entry.rows == 0) return {};
   return Error(Code::kInvalidArgument, "table ", table, earlier->where, " has ", earlier->entry.rows,
                " rows, but would have none: if that is meant, pass --allow-shrink");

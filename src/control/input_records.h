@@ -38,7 +38,8 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
 Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows);
 
 // A new model's table may be much smaller than the earlier one, but with no rows it was hardly written.
-Status CheckNotEmptied(const Catalog& catalog, const DraftRecord& draft, const std::string& table, uint64_t rows);
+Status CheckNotEmptied(const Catalog& catalog, const DraftRecord& draft, const std::string& table,
+                       uint64_t rows);
 
 // A rollback takes back the rows, but not the trainer's habit of writing IDs and a list. Nor does a
 // promotion, for what was published `since` its version was held.

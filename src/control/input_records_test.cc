@@ -268,19 +268,20 @@ TEST_F(InputRecordsTest, IdsThatPartsRepeatDoNotMakeUpForLostFiles) {
 TEST_F(InputRecordsTest, ANewModelsTableNeedsRowsIfItsPredecessorsHadSome) {
   Publish(Whole("ctr-1", std::nullopt));
   cluster_.rows_in_next_table = 0;
-  EXPECT_THAT(cluster_.Publish(Whole("ctr-2", std::nullopt)), FailsWith(Code::kInvalidArgument, "would have none"));
+  EXPECT_THAT(cluster_.Publish(Whole("ctr-2", std::nullopt)),
+              FailsWith(Code::kInvalidArgument, "would have none"));
 }
 
 TEST_F(InputRecordsTest, ARerunDoesNotInheritTheWaiversOfAnOpenDraft) {
   Publish(Whole("m", std::nullopt));
   BeginDraft lenient = Whole("m", std::nullopt);
   BeginDraft strict = lenient;
-  lenient.allow_shrink = lenient.allow_numbering = strict.tables[0].exact = true;
+  lenient.allow_shrink = lenient.allow_numbering = strict.diff = strict.tables[0].exact = true;
   for (const BeginDraft& request : {lenient, strict, lenient})
     ASSERT_TRUE(cluster_.Call<DraftStatus>(kBeginDraft, request).ok());
   cluster_.Elect();
   const DraftRecord draft = cluster_.Saved().drafts[0];
-  EXPECT_FALSE(draft.allow_shrink || draft.terms.allow_numbering);
+  EXPECT_FALSE(draft.allow_shrink || draft.terms.allow_numbering || draft.overtakes_deltas);
   EXPECT_FALSE(CheckDeclaredRows(draft, "a", kRows - 1).ok());
 }
 
@@ -288,7 +289,8 @@ TEST_F(InputRecordsTest, APublisherThatKnowsNoQuantisedRowsIsToldToUpgrade) {
   const auto check = [&](size_t bytes_not_sent) {
     std::string request(AsText(Encode(Whole("m", std::nullopt))));
     request.resize(request.size() - bytes_not_sent);
-    Store(std::as_writable_bytes(std::span(request)).data(), static_cast<uint32_t>(request.size() - sizeof(uint32_t)));
+    Store(std::as_writable_bytes(std::span(request)).data(),
+          static_cast<uint32_t>(request.size() - sizeof(uint32_t)));
     return CheckSenderReadsModel(cluster_.Saved(), AsBytes(request), {}).code();
   };
   const size_t since_like = sizeof(uint32_t);  // It is the last field, and empty.

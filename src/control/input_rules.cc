@@ -140,6 +140,7 @@ DraftTerms TermsOf(const BeginDraft& request) {
 Status JoinDraft(const Term& term, const BeginDraft& request, DraftRecord& draft) {
   SHEAF_TRY(CheckIntent(term.catalog, request, draft.terms.predecessor));
   draft.allow_shrink &= request.allow_shrink;
+  draft.overtakes_deltas &= !request.diff;
   draft.terms.allow_numbering &= request.allow_numbering;
   draft.terms.declared_rows.merge(TermsOf(request).declared_rows);
   RecordFiles(term, request, draft);

@@ -200,7 +200,9 @@ ArrayRole RoleOfFile(const fs::path& file) {
   return RoleNamed(ParsePartName(file.stem().string()).stem).value_or(nullptr);
 }
 
-std::string NameWithin(const fs::path& place, const std::string& name) { return Cat(NormalPath(place).filename(), "/", name); }
+std::string NameWithin(const fs::path& place, const std::string& name) {
+  return Cat(NormalPath(place).filename(), "/", name);
+}
 
 // `place` is the folder or the file that has something of this name.
 bool Matches(const std::string& pattern, const fs::path& place, const std::string& name) {
@@ -283,7 +285,7 @@ Status Bystanders::Refuse(const fs::path& entry) {
   if (Skips(entry)) return {};
   return Error(Code::kInvalidArgument, ExplainFormat(entry).value_or(RefuseUnread(entry)).message(),
                ". Sheaf reads IDs from ids.npy and deletes from deleted.npy. To publish without it, give ",
-FlagToSkip(entry.parent_path(), entry.filename()));
+               FlagToSkip(entry.parent_path(), entry.filename()));
 }
 
 void Bystanders::AddTensors(std::span<const Tensor> tensors) {

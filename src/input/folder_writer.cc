@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/file.h"
 #include "input/export_format.h"
@@ -65,8 +66,13 @@ struct ArraySpec {
 
 using Digests = std::map<std::string, SealedFile>;
 
+// What an export has created, in order, and so all that it may remove.
+using Made = std::vector<fs::path>;
+
 class ArrayWriter {
  public:
+  explicit ArrayWriter(Made& made) : made_(made) {}
+
   // A table whose name a folder cannot have becomes named tensors, in files that `number` tells apart.
   Status Open(const fs::path& folder, const std::string& table, size_t number, const ArraySpec& array) {
     const bool in_folder = CanNameTableFolder(table) && table != kSumsFile && table != kExportMetadata;
@@ -75,9 +81,11 @@ class ArrayWriter {
     name_ += as_npy ? ".npy" : ".safetensors";
     path_ = folder / name_;
     left_ = array.bytes;
+    if (!InputExists(path_.parent_path())) made_.push_back(path_.parent_path());
     SHEAF_TRY(MakeFolders(path_.parent_path()));
     file_ = Fd(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
     if (!file_.valid()) return ErrnoError(Cat("cannot write ", path_));
+    made_.push_back(path_);
     return Put(AsBytes(as_npy ? NpyHeader(array) : TensorHeader(in_folder ? "" : table + ".", array)));
   }
 
@@ -116,6 +124,7 @@ class ArrayWriter {
     return WriteAll(file_, bytes, path_.native());
   }
 
+  Made& made_;
   std::string name_;
   fs::path path_;
   Fd file_;
@@ -146,16 +155,17 @@ Result<std::string> WriteMetadata(const fs::path& folder, const Metadata& meta) 
 }
 
 Status WriteTables(const fs::path& folder, const Manifest& version,
-                   const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
+                   const std::function<Status(const TableEntry&, const RowSink&)>& fill, Made& made) {
   const std::span<const TableEntry> tables = version.tables;
   Digests digests;
   if (!version.meta.empty()) {
+    made.push_back(folder / kExportMetadata);
     SHEAF_ASSIGN(digests[std::string(kExportMetadata)].digest, WriteMetadata(folder, version.meta));
   }
   for (size_t i = 0; i < tables.size(); ++i) {
     const TableEntry& table = tables[i];
-    ArrayWriter ids;
-    ArrayWriter vectors;
+    ArrayWriter ids(made);
+    ArrayWriter vectors(made);
     SHEAF_TRY(ids.Open(folder, table.name, i,
                        {"ids", {"<u8", "U64"}, {table.rows}, table.rows * sizeof(uint64_t)}));
     SHEAF_TRY(vectors.Open(folder, table.name, i,
@@ -169,6 +179,7 @@ Status WriteTables(const fs::path& folder, const Manifest& version,
     }));
     for (ArrayWriter* array : {&ids, &vectors}) SHEAF_TRY(array->Finish(digests));
   }
+  made.push_back(folder / kSumsFile);
   SHEAF_TRY(WriteSums(folder, {.files = std::move(digests)}, Cat(kExportSumsTitle, version.number, "\n")));
   if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
   SHEAF_TRY(SyncPath(folder));
@@ -187,12 +198,15 @@ Status WriteVersionFolder(const fs::path& folder, const Manifest& version,
                  : Error(Code::kInvalidArgument, folder, " is not empty; give a new folder");
   }
   Status status = SyncPath(folder);
-  if (status.ok()) status = WriteTables(folder, version, fill);
+  Made made;
+  if (status.ok()) status = WriteTables(folder, version, fill, made);
   if (status.ok()) return {};
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    if (entry->path().filename() != kMarker) fs::remove_all(entry->path(), error);
+  bool is_gone = true;
+  for (const fs::path& own : made | std::views::reverse) {
+    fs::remove(own, error);
+    is_gone &= !error || error == std::errc::directory_not_empty;
   }
-  if (!error) fs::remove(folder / kMarker, error);
+  if (is_gone) fs::remove(folder / kMarker, error);
   return status;
 }
 

@@ -13,8 +13,8 @@ namespace sheaf {
 using RowSink = std::function<Status(ByteSpan ids, ByteSpan rows)>;
 
 // `folder` must be empty or absent. `fill` gives each table exactly its rows. The files are synced, and are
-// as export_format.h says. Until then a marker keeps the folder from being published, and after a failure it
-// is empty.
+// as export_format.h says. Until then a marker keeps the folder from being published, and a failure
+// removes what this wrote, and nothing else.
 Status WriteVersionFolder(const std::filesystem::path& folder, const Manifest& version,
                           const std::function<Status(const TableEntry&, const RowSink&)>& fill);
 

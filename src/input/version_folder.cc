@@ -56,9 +56,11 @@ class TableFinder {
         NameTensors(checkpoint.arrays, [this](const std::string& name) { return AnswersToChoice(name); });
     if (options_.only.empty()) SHEAF_TRY(CheckNamesAreClear(tensors));
     for (const Tensor& tensor : tensors) {
-      if (tensor.name.role && !tensor.array.needs_skip) bystanders_.Protect(tensor.array.path, tensor.array.tensor);
+      if (tensor.name.role && !tensor.array.needs_skip)
+        bystanders_.Protect(tensor.array.path, tensor.array.tensor);
     }
-    for (const fs::path& folder : listing_.folders) bystanders_.Protect(folder.parent_path(), folder.filename());
+    for (const fs::path& folder : listing_.folders)
+      bystanders_.Protect(folder.parent_path(), folder.filename());
     SHEAF_TRY(CheckNoneIsUnreadable(tensors));
     std::set<std::string> found = TablesAmong(tensors);
     for (const fs::path& folder : listing_.folders) found.insert(folder.filename().string());
@@ -156,7 +158,9 @@ class TableFinder {
     const size_t equals = choice.find('=');
     const std::string name = choice.substr(0, equals);
     if (equals != std::string::npos)
-      SHEAF_TRY(ChooseTables({choice}, {is_folder_ ? NormalPath(path_).filename() : path_.stem()}).status().Within(path_.string()));
+      SHEAF_TRY(ChooseTables({choice}, {is_folder_ ? NormalPath(path_).filename() : path_.stem()})
+                    .status()
+                    .Within(path_.string()));
     if (!is_folder_ && path_.extension() != ".npy") {
       return Error(Code::kInvalidArgument, path_, " is only half of a table; give its folder");
     }
@@ -272,7 +276,7 @@ Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, co
 // declaration for all tables is meant for those that need it, so one table that agrees is enough.
 template <typename T>
 const InputTable* FindContradiction(const std::vector<InputTable>& tables, const PerTable<T>& declared,
-                                    T TableShape::*actual) {
+                                    T TableShape::* actual) {
   const InputTable* differs_from_all = nullptr;
   bool agrees_with_all = false;
   for (const InputTable& table : tables) {

@@ -29,10 +29,10 @@ struct Entry {
 using Clients = std::map<ClusterAndModel, Entry>;
 
 struct ClientRegistry {
-  std::mutex mutex;                             // guards the rest, and is never held while waiting
-  std::map<std::string, std::string> bound;     // by source
-  std::map<std::string, std::string> adopted;   // for other sources, the $SHEAF_CLUSTER that first served each
-  std::map<std::string, std::string> files;        // for each such text, one name of its configuration file
+  std::mutex mutex;                            // guards the rest, and is never held while waiting
+  std::map<std::string, std::string> bound;    // by source
+  std::map<std::string, std::string> adopted;  // for other sources, the $SHEAF_CLUSTER that first served each
+  std::map<std::string, std::string> files;    // for each such text, one name of its configuration file
   std::map<ClusterAndModel, sheaf_error> dropped;  // what their closed clients would go on saying
   Clients* clients = new Clients;
 };
@@ -87,7 +87,8 @@ void CloseClientsOfDroppedModels() {
     const sheaf_code code = sheaf_describe_version(connected->get().get(), &version, &in_doubt, &error);
     lock.lock();
     const auto entry = registry.clients->find(key);
-    if (code != SHEAF_NOT_FOUND || entry == registry.clients->end() || entry->second.client != connected) continue;
+    if (code != SHEAF_NOT_FOUND || entry == registry.clients->end() || entry->second.client != connected)
+      continue;
     registry.dropped[key] = error;
     registry.clients->erase(entry);
   }
@@ -125,7 +126,8 @@ std::shared_ptr<sheaf_client> ClientOf(const std::string& source, const std::str
     lock.unlock();
     connecting->wait();
     lock.lock();
-    const auto own = std::ranges::find(*registry.clients, connecting, [](const auto& each) { return each.second.client; });
+    const auto own =
+        std::ranges::find(*registry.clients, connecting, [](const auto& each) { return each.second.client; });
     try {
       connecting->get();
     } catch (...) {

@@ -56,8 +56,8 @@ class JaggedLookup {
       "lookup(Tensor moment, Tensor values, Tensor lengths, Tensor? weights, str source, str model, "
       "str tables, int[] modes, int[] dims, int deadline_us) -> Tensor[]";
 
-  // `modes` has one for each feature, and then a pair for each feature that has padding: its position and the ID.
-  // The results are the version, `in_doubt`, and then each feature's embeddings and statuses. AOTInductor
+  // `modes` has one for each feature, and then a pair for each feature that has padding: its position and the
+  // ID. The results are the version, `in_doubt`, and then each feature's embeddings and statuses. AOTInductor
   // cannot take them as several lists.
   static void Kernel(uint64_t* stack, uint64_t /*inputs*/, uint64_t /*outputs*/) {
     JaggedLookup lookup(stack);
@@ -84,7 +84,8 @@ class JaggedLookup {
 
   void ReadInputs() {
     const size_t features = tables_.size();
-    Require(modes_.size() >= features && (modes_.size() - features) % 2 == 0 && dims_.size() == features, "each table needs a mode and a dimension");
+    Require(modes_.size() >= features && (modes_.size() - features) % 2 == 0 && dims_.size() == features,
+            "each table needs a mode and a dimension");
     ids_ = IntegersOf(values_, "values");
     if (given_weights_) {
       weights_ = FloatsOf(given_weights_, "weights");
@@ -249,7 +250,7 @@ class JaggedLookup {
   std::vector<float> weights_;
   std::vector<uint32_t> id_counts_;
   std::vector<uint32_t> given_counts_;  // with the padding
-  std::vector<bool> is_padding_;  // for each given ID, if any feature has padding
+  std::vector<bool> is_padding_;        // for each given ID, if any feature has padding
   std::vector<sheaf_pooled_feature> features_;
   std::vector<uint32_t> bags_;
   size_t floats_ = 0;
@@ -289,7 +290,9 @@ extern "C" {
 void sheaf_torch_bind(const char* source, const char* cluster) { Bind(source, cluster); }
 
 // Says whether a tracer would take this thread's lookups for constants. Gives the previous setting.
-int sheaf_torch_set_freezing(int is_on) { return static_cast<int>(std::exchange(is_being_frozen, is_on != 0)); }
+int sheaf_torch_set_freezing(int is_on) {
+  return static_cast<int>(std::exchange(is_being_frozen, is_on != 0));
+}
 
 void sheaf_torch_disconnect() { Disconnect(); }
 

@@ -49,9 +49,7 @@ class Models:
         line = [str(word) for word in (SHEAF, *words, "--cluster", self.cluster.folder)]
         return subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S)
 
-    def relatives_refuse(
-        self, publish: Callable[..., int], path: Any, cause: str, **options: Any
-    ) -> None:
+    def relatives_refuse(self, publish: Callable[..., int], path: Any, cause: str, **options: Any) -> None:
         for model, dry_run in itertools.product((self.old, self.new), (True, False)):
             with pytest.raises(sheaf.InvalidArgumentError, match=cause):
                 publish(path, model, dry_run=dry_run, **options)
@@ -228,7 +226,9 @@ COVERED: dict[str, Callable[[Path, int], Path]] = {
 }
 SEALED: dict[str, Callable[[Path, int], Path]] = {
     "seal": lambda folder, parts: sealed(named("t/part-{}")(folder, parts)),
-    "parquet seal far above": lambda folder, parts: sealed(named("a/t/part-{}.parquet")(folder, parts)) / "a/t",
+    "parquet seal far above": lambda folder, parts: (
+        sealed(named("a/t/part-{}.parquet")(folder, parts)) / "a/t"
+    ),
     "parquet seal": lambda folder, parts: sealed(named("part-{}.parquet")(folder, parts)),
     "parquet seal above": lambda folder, parts: sealed(named("t/part-{}.parquet")(folder, parts)) / "t",
 }
@@ -441,7 +441,9 @@ def test_a_seal_covers_the_records_that_choose_parts(models: Models, tmp_path: P
 
 
 @pytest.mark.parametrize("marked", [False, True])
-def test_a_sealed_delta_may_have_a_quiet_table_and_a_slow_one(models: Models, tmp_path: Path, marked: bool) -> None:
+def test_a_sealed_delta_may_have_a_quiet_table_and_a_slow_one(
+    models: Models, tmp_path: Path, marked: bool
+) -> None:
     def publish(out: Path, **options: Any) -> int:
         tables = {name: out / name for name in "abc"}
         return sheaf.publish_parquet(models.cluster, tables, model=models.old, **options)
@@ -459,7 +461,11 @@ def test_a_sealed_delta_may_have_a_quiet_table_and_a_slow_one(models: Models, tm
 def test_a_file_is_its_table_with_or_without_ids(models: Models, tmp_path: Path) -> None:
     save_file({"ids": ids(0), "weight": vectors(0)}, file := tmp_path / "t.safetensors")
     models.files(tmp_path)
-    for name, cause in ("weight", "t has IDs"), ("vectors", "t has IDs"), ("embeddings", "could be the table"):
+    for name, cause in (
+        ("weight", "t has IDs"),
+        ("vectors", "t has IDs"),
+        ("embeddings", "could be the table"),
+    ):
         save_file({name: vectors(0)}, file)
         with pytest.raises(sheaf.InvalidArgumentError, match=cause):
             models.files(tmp_path)
@@ -508,7 +514,9 @@ def test_a_type_may_not_contradict_parquet(models: Models, tmp_path: Path) -> No
         sheaf.publish(models.cluster, {"t": table}, dtype="float16", model=models.old)
 
 
-def test_an_exported_packed_table_is_read_from_its_own_folder_but_not_without_its_ids(models: Models, tmp_path: Path) -> None:
+def test_an_exported_packed_table_is_read_from_its_own_folder_but_not_without_its_ids(
+    models: Models, tmp_path: Path
+) -> None:
     sheaf.publish(models.cluster, {"t": (ids(1), BYTES)}, dtype="int8_rowwise", model=models.old)
     models.command("export", "--model", models.old, tmp_path).check_returncode()
     assert models.files(tmp_path / "t", models.other, tables=["t"])
@@ -540,7 +548,12 @@ def test_a_map_is_read_from_its_file_which_may_be_emptied(models: Models, tmp_pa
     sheaf.publish(models.cluster, tables, model=models.old)
     sheaf.verify(models.cluster, {"t": rows[::-9, 3::2]}, model=models.old)
     with pytest.raises(sheaf.InvalidArgumentError, match="changed while it was being read"):
-        sheaf.publish(models.cluster, tables | {"first": vectors(0)}, model=models.old, on_progress=lambda *_: os.truncate(file, 0))
+        sheaf.publish(
+            models.cluster,
+            tables | {"first": vectors(0)},
+            model=models.old,
+            on_progress=lambda *_: os.truncate(file, 0),
+        )
 
 
 def test_the_advised_skip_spares_a_table_or_part_of_the_same_name(models: Models, tmp_path: Path) -> None:
@@ -553,7 +566,10 @@ def test_the_advised_skip_spares_a_table_or_part_of_the_same_name(models: Models
         skip.append(advice)
     models.files(tmp_path, skip=skip)
     with sheaf.Client(models.cluster, model=models.old) as client:
-        assert {name: table.rows for name, table in client.describe().tables.items()} == {"country": 10, "t": 20}
+        assert {name: table.rows for name, table in client.describe().tables.items()} == {
+            "country": 10,
+            "t": 20,
+        }
 
 
 def test_a_tables_own_folder_can_be_renamed(models: Models, tmp_path: Path) -> None:

@@ -295,16 +295,30 @@ def test_threads_may_share_a_packaged_model_whose_lookups_fail(
     flags = [f"-I{folder}" for folder in include_paths()]
     flags += [f"-Wl,-L,{folder},-rpath,{folder}" for folder in (*library_paths(), f"{sys.prefix}/lib")]
     flags += ["-Wl,--disable-new-dtags", "-ltorch_cpu", "-lc10", "-pthread"]
-    run("c++", "-std=c++20", Path(__file__).with_name("failing_rankers.cpp"), "-o", "rankers", *flags, cwd=tmp_path)
+    run(
+        "c++",
+        "-std=c++20",
+        Path(__file__).with_name("failing_rankers.cpp"),
+        "-o",
+        "rankers",
+        *flags,
+        cwd=tmp_path,
+    )
     command = "./rankers", sheaf.torch.LIBRARY, "ranker.pt2"
     assert run(*command, "own", PATIENCE_S // 2, cwd=tmp_path) == "4\n"
     must_hold(run(*command, "shared", 5, cwd=tmp_path) == "4\n", "threads sleep for ever")
 
 
-def test_compiling_or_exporting_fixes_the_dimensions(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+def test_compiling_or_exporting_fixes_the_dimensions(
+    cluster: Cluster, table: str, sparse: Embeddings
+) -> None:
     torch.compiler.reset()
     publish(cluster, table)
-    compiled, other, new = torch.compile(sparse, backend="aot_eager", fullgraph=True), pickled(sparse), pickled(sparse)
+    compiled, other, new = (
+        torch.compile(sparse, backend="aot_eager", fullgraph=True),
+        pickled(sparse),
+        pickled(sparse),
+    )
     compiled(*BATCH)
     exported(other)
     sheaf.publish(cluster, {table: (torch.arange(ROWS), torch.ones(ROWS, 4))}, allow_reshape=True)
@@ -341,7 +355,9 @@ def test_pooling_leaves_out_the_padding(cluster: Cluster, table: str, compiler: 
     )
 
 
-def test_lengths_that_show_unequal_batches_are_refused(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+def test_lengths_that_show_unequal_batches_are_refused(
+    cluster: Cluster, table: str, sparse: Embeddings
+) -> None:
     publish(cluster, table)
     each = [torch.ones(size, dtype=torch.int64) for size in (1, 2, 3)]
     for lengths in each, torch.nested.nested_tensor(each, layout=torch.jagged):
