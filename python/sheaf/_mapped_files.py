@@ -46,7 +46,7 @@ class MappedFile:
             )
 
     def read(self, view: Any) -> Any:
-        """A copy of a slice. Touching the map itself would kill the process if the file had been cut short."""
+        """A copy of a slice. Touching the map would kill the process if the file had been cut short."""
         # A copy-on-write map may have changes of its own.
         if view.size == 0 or view.mode != "r" or not self._file.is_file():
             return view

@@ -119,7 +119,7 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         weakref.finalize(self, _first_dims.pop, self._identity, None)
 
     def _source_for_graph(self) -> str:
-        """torch.compile's graph stays in this process, and only one that never changes is found in its cache."""
+        """torch.compile's graph stays in this process, and its cache needs a source that never changes."""
         return self._steady_source if torch.compiler.is_compiling() and not _is_exporting() else self._source
 
     def _fixed_dims(self) -> list[int]:
