@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -290,6 +292,21 @@ TEST(Handover, StandInsThatStallDoNotPileUp) {
   cluster.nodes["s0r2"].running = false;
   cluster.Run(3min);
   EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::SizeIs(4));
+}
+
+// Open: journal/bugs/waiting-delta-blocks-rebuild.md.
+TEST(Durability, KnownGapADeltaSucceedsOnceItsSecondReplicaHasBeenRepaired) {
+  Cluster cluster;
+  FakeNode& repairer = cluster.nodes["s0r1"];
+  repairer.stalled = repairer.repairing = repairer.advances = true;
+  cluster.nodes["s0r2"].running = false;
+  const DraftRef draft = cluster.CommitFor(Cluster::Delta(), 1s);
+  repairer.lost = {cluster.Saved().FindDraft(draft.id)->candidate->manifest.identity};
+  cluster.Run(20s);
+  repairer.lost.clear();
+  repairer.stalled = false;
+  const bool succeeded = cluster.Commit(draft).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(succeeded), "succeeded");
 }
 
 }  // namespace

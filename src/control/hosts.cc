@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "control/room.h"
 #include "control/seating.h"
 #include "planner/sizing.h"
 
@@ -92,9 +93,7 @@ void AddHosts(const Term& term, Catalog& catalog, DraftRecord& draft) {
   std::map<std::string, Candidate> candidates;
   for (const auto& [name, member] : catalog.members) {
     if (!MayTakeDuty(term, name)) continue;
-    const uint64_t limit = MemoryOf(term, name);
-    candidates[name] = {&member.node,
-                        limit - std::min(limit, term.fleet.LiveReport(name)->usage.memory_bytes)};
+    candidates[name] = {&member.node, FreeBytes(term.fleet.LiveReport(name)->usage)};
   }
 
   // The bytes of each shard that too few of its replicas have room for.

@@ -150,5 +150,16 @@ TEST(SpentKeys, AKeyThatIsTooOldToAnswerIsRefusedAndTheirRoomIsBounded) {
   EXPECT_FALSE(*IsRetry(catalog, {.key = "step-1", .model = "other"}));
 }
 
+// Open: journal/bugs/forgotten-key-applies-twice.md.
+TEST(SpentKeys, KnownGapAKeyIsRefusedHoweverManyHaveBeenSpentSince) {
+  Catalog catalog;
+  for (uint64_t number = 0; number <= kRememberedKeys; ++number)
+    RememberPublished(catalog, {.key = Cat("step-", number)}, number + 1);
+  catalog.spent_keys.resize(6 * kSpentKeys, 'x');
+  RememberPublished(catalog, {.key = "last"}, kRememberedKeys + kSpentKeys + 1);
+  const bool is_refused = !IsRetry(catalog, {.key = "step-0"}).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
 }  // namespace
 }  // namespace sheaf

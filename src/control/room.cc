@@ -58,6 +58,19 @@ class Footprint {
 
 }  // namespace
 
+uint64_t MemoryLimit(const NodeUsage& usage) {
+  return usage.memory_limit_bytes == 0 ? UINT64_MAX : usage.memory_limit_bytes;
+}
+
+uint64_t DiskLimit(const NodeUsage& usage) {
+  return usage.free_disk_bytes ? usage.disk_bytes + *usage.free_disk_bytes : UINT64_MAX;
+}
+
+uint64_t FreeBytes(const NodeUsage& usage) {
+  const uint64_t limit = MemoryLimit(usage);
+  return std::min(limit - std::min(limit, usage.memory_bytes), usage.free_disk_bytes.value_or(UINT64_MAX));
+}
+
 Status CheckRoom(const Term& term, const DraftRecord& draft, const Holders& replicas) {
   const std::vector<TableEntry> written = WrittenTables(draft);
   for (uint32_t shard = 0; shard < std::min<size_t>(draft.plan.shards, replicas.size()); ++shard) {
@@ -139,10 +152,19 @@ uint64_t ParkingRoom::WrittenBytes(uint32_t shard) const {
 
 bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
   const Heartbeat* report = term_.fleet.LiveReport(node);
-  if (report == nullptr || report->usage.memory_limit_bytes == 0) return true;
+  if (report == nullptr) return true;
+  const uint64_t limit = std::min(MemoryLimit(report->usage), DiskLimit(report->usage));
+  if (limit == UINT64_MAX) return true;
   if (shares_.empty()) Survey();
   const Load& load = loads_[node];
-  if (!load.seat || load.seat == shard) return true;
+  if (load.seat == shard) return true;
+  // A spare refuses what its memory cannot take, and is none the worse. A disk that fills makes it sick.
+  if (!load.seat) {
+    if (load.parked.contains(shard)) return true;
+    uint64_t bytes = report->usage.disk_bytes + shares_[shard];
+    for (const uint32_t other : load.incoming) bytes += other == shard ? 0 : shares_[other];
+    return bytes <= DiskLimit(report->usage);
+  }
   const VersionRecord* base = draft_ != nullptr ? ForerunnerOf(term_.catalog, *draft_, shard) : nullptr;
   const bool has_base = base != nullptr && Lists(base->holders[shard], node);
   if (has_base && (!replaces_ || term_.catalog.members.at(node).hosted.contains(shard))) return true;
@@ -161,12 +183,12 @@ bool ParkingRoom::Has(const std::string& node, uint32_t shard) {
   bytes = std::clamp(with_draft, bytes + least_set_aside, bytes + set_aside_[*load.seat]);
   for (const uint32_t other : load.incoming) bytes += other == shard ? 0 : shares_[other];
   bytes += shares_[shard] - (has_base ? std::min(shares_[shard], CarriedBytes(*base, *draft_, shard)) : 0);
-  return bytes + shares_[*load.seat] <= report->usage.memory_limit_bytes;
+  return bytes + shares_[*load.seat] <= limit;
 }
 
 bool LooksFull(const Term& term, const std::string& node, const Manifest& manifest, uint32_t shard) {
   const Heartbeat* report = term.fleet.LiveReport(node);
-  if (report == nullptr || report->usage.memory_limit_bytes == 0) return false;
+  if (report == nullptr) return false;
   // A model's versions may share most rows, so one that it holds of a shard stands for all.
   std::map<std::pair<std::string_view, uint32_t>, const Manifest*> lacked{
       {{manifest.model, shard}, &manifest}};
@@ -177,10 +199,10 @@ bool LooksFull(const Term& term, const std::string& node, const Manifest& manife
       if (term.fleet.Holds(node, version.manifest.identity, other)) entry->second = nullptr;
     }
   }
-  uint64_t bytes = report->usage.memory_bytes;
+  uint64_t bytes = 0;
   for (const auto& [whose, wanted] : lacked)
     bytes += wanted != nullptr ? ShardMemory(wanted->plan, wanted->tables, whose.second) : 0;
-  return bytes > report->usage.memory_limit_bytes;
+  return bytes > FreeBytes(report->usage);
 }
 
 }  // namespace sheaf

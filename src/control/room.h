@@ -1,5 +1,5 @@
-// Whether nodes have the memory for a draft, judged without asking them. A node's own answer is the one that
-// counts once the draft is open.
+// Whether nodes have the memory and disk for a draft, judged without asking them. A node's own answer is the
+// one that counts once the draft is open.
 #pragma once
 
 #include <cstdint>
@@ -13,10 +13,16 @@
 
 namespace sheaf {
 
+// What a node's memory and its disk could hold in all, and how much more both could. Rows take about as
+// much of either. Each is UINT64_MAX if nothing limits it.
+uint64_t MemoryLimit(const NodeUsage& usage);
+uint64_t DiskLimit(const NodeUsage& usage);
+uint64_t FreeBytes(const NodeUsage& usage);
+
 // kNoSpace if too many `replicas` of some shard could not reserve the draft's rows now.
 Status CheckRoom(const Term& term, const DraftRecord& draft, const Holders& replicas);
 
-// Whether the node, beside all that it holds or is to fetch, has too little memory for a shard that it lacks.
+// Whether the node, beside all that it holds or is to fetch, has too little room for a shard that it lacks.
 bool LooksFull(const Term& term, const std::string& node, const Manifest& manifest, uint32_t shard);
 
 // Which nodes can park a copy, and still keep and rebuild their own shards. It adds the memory up when it is

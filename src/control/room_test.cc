@@ -162,5 +162,15 @@ TEST_F(Parking, ADryRunLeavesOtherModelsTheRoomForTheirDeltas) {
   }
 }
 
+TEST_F(Parking, FillsNoDiskOfASpareAndLeavesASeatedNodeTheDiskForItsRebuild) {
+  for (auto& [name, node] : cluster_.nodes) node.free_disk_bytes = static_cast<uint64_t>(2.5 * share_);
+  cluster_.AddNode("spare").free_disk_bytes = static_cast<uint64_t>(share_ / 2);
+  LoseReplica();
+  EXPECT_EQ(Publish(ChangeKind::kPatch), 2);
+  cluster_.nodes["s1r0"].free_disk_bytes = static_cast<uint64_t>(4.5 * share_);
+  cluster_.Run(1s);
+  EXPECT_EQ(Publish(ChangeKind::kPatch), 3);
+}
+
 }  // namespace
 }  // namespace sheaf

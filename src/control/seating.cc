@@ -1,6 +1,7 @@
 #include "control/seating.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 #include <map>
 #include <memory>
@@ -9,6 +10,7 @@
 #include "control/candidate.h"
 #include "control/fitness.h"
 #include "control/history.h"
+#include "control/room.h"
 #include "model/caller_messages.h"
 #include "planner/sizing.h"
 
@@ -122,7 +124,7 @@ std::vector<NodeFilter> TiersByMemory(const Term& term, const MemorySteps& steps
   for (const uint64_t bytes : steps) {
     tiers.emplace_back([&term, parked, bytes](const std::string& name) {
       return MayTakeDuty(term, name) && !term.headway.HadSetback(name) &&
-             parked->MemoryBeside(term, name) >= bytes;
+             std::min(parked->MemoryBeside(term, name), RoomOf(term, name)) >= bytes;
     });
   }
   tiers.emplace_back([&term](const std::string& name) {
@@ -140,6 +142,7 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
   };
   struct Means {
     uint64_t bytes = 0;
+    uint64_t room = 0;
     std::set<uint32_t> held_shards;  // of any version
   };
   const Catalog& catalog = term.catalog;
@@ -154,7 +157,7 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
   }
   std::vector<Means> means;
   for (const NodeDescription* spare : spares) {
-    means.push_back({.bytes = MemoryOf(term, spare->info.name)});
+    means.push_back({.bytes = MemoryOf(term, spare->info.name), .room = RoomOf(term, spare->info.name)});
     for (const CopyReport& copy : term.fleet.LiveReport(spare->info.name)->copies) {
       if (copy.state == CopyState::kHeld) means.back().held_shards.insert(copy.shard);
     }
@@ -170,7 +173,7 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
     if (!has_all && (has_copy ? means[node].bytes : parked.MemoryBeside(term, name)) < least_bytes)
       return std::nullopt;
     const auto step =
-        !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].bytes);
+        !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].room);
     const uint32_t claim = has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U;
     const bool is_smaller = means[node].bytes < replicas_bytes - (replicas_bytes / kEqualLimitParts);
     return Merit{static_cast<uint32_t>(std::distance(steps.begin(), step)), claim + (is_smaller ? 4 : 0)};
@@ -195,8 +198,13 @@ bool MayTakeDuty(const Term& term, const std::string& name) {
 }
 
 uint64_t MemoryOf(const Term& term, const std::string& name) {
-  const uint64_t limit = term.fleet.LiveReport(name)->usage.memory_limit_bytes;
-  return limit == 0 ? UINT64_MAX : limit;
+  return MemoryLimit(term.fleet.LiveReport(name)->usage);
+}
+
+uint64_t RoomOf(const Term& term, const std::string& name) {
+  const uint64_t disk = DiskLimit(term.fleet.LiveReport(name)->usage);
+  const uint64_t step = std::bit_floor((disk / kEqualLimitParts) | 1);
+  return std::min(MemoryOf(term, name), disk - (disk % step));
 }
 
 uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard) {

@@ -18,6 +18,8 @@ bool MayTakeDuty(const Term& term, const std::string& name);
 
 // The limit of a live node.
 uint64_t MemoryOf(const Term& term, const std::string& name);
+// The same, or what its disk could hold if that is less. That is rounded down, so that it seldom changes.
+uint64_t RoomOf(const Term& term, const std::string& name);
 // The least with which a node can hold the shard, and rebuild it if its replicas can.
 uint64_t MemoryAsGoodAsReplicas(const Term& term, uint32_t shard);
 // What the shard takes while it is rebuilt beside its retained versions.

@@ -411,6 +411,17 @@ TEST_F(SpareSizes, AZoneComesBeforeMemoryThatTheShardDoesNotNeed) {
   EXPECT_EQ(Saved().replicas[0][1], "smaller");
 }
 
+TEST_F(SpareSizes, ASmallDiskDisplacesNoReplicaAndComesLastForASeat) {
+  nodes["s0r0"].description.wish.reset();
+  nodes["s0r0"].description.machine = "s0r1";
+  AddNode("a").free_disk_bytes = share_ / 2;
+  TestCluster::Run(2s);
+  EXPECT_EQ(Saved().replicas[0][0], "s0r0");
+  AddSpare("b", 2 * share_);
+  ASSERT_TRUE(Drain(*this, "s0r0").ok());
+  EXPECT_EQ(Saved().replicas[0][0], "b");
+}
+
 TEST_F(SpareSizes, ReplicasDoNotMoveApartAtThePriceOfRebuilds) {
   for (auto& [name, node] : nodes) node.memory_limit_bytes = 3 * share_;
   nodes["s0r0"].description.wish.reset();

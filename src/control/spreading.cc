@@ -87,14 +87,14 @@ Problem Pose(const Term& term) {
       if (unfit.contains(name)) {
         problem.movers.push_back({.node = node, .seat = seat, .is_unfit = true});
       } else if (is_whole && node.wish != seat) {
-        problem.movers.push_back({node, seat, MemoryOf(term, name)});
+        problem.movers.push_back({node, seat, RoomOf(term, name)});
       } else {
         problem.fixed.push_back({node, seat});
       }
     }
   }
   for (const NodeDescription* spare : spares)
-    problem.movers.push_back({*spare, std::nullopt, MemoryOf(term, spare->info.name)});
+    problem.movers.push_back({*spare, std::nullopt, RoomOf(term, spare->info.name)});
   return problem;
 }
 
@@ -167,7 +167,7 @@ std::optional<Move> OpenRing(const Term& term, const std::vector<Move>& ring, co
     const uint64_t least_memory = MemoryAsGoodAsReplicas(term, move.seat.shard);
     for (const NodeDescription* spare : spares) {
       Move opening{move.seat, spare->info.name};
-      if (MemoryOf(term, opening.node) >= least_memory && KeepsSpread(term.catalog, opening) &&
+      if (RoomOf(term, opening.node) >= least_memory && KeepsSpread(term.catalog, opening) &&
           !HoldsAnotherShard(term.catalog, opening)) {
         return opening;
       }
@@ -201,7 +201,7 @@ void Spreader::Step(Term& term, const std::function<bool(uint32_t shard)>& is_se
     return !changed.contains(move.seat.shard) && is_settled(move.seat.shard);
   };
   const auto has_room = [&](const Move& move) {
-    return MemoryOf(term, move.node) >=
+    return RoomOf(term, move.node) >=
            MemoryToRebuild(term, move.seat.shard) + MemoryToRebuild(term, seats.at(move.node).shard);
   };
   const auto make = [&](const Move& move) {

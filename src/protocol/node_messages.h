@@ -104,7 +104,9 @@ struct NodeUsage {
   bool has_clients = false;        // that call it directly, and often
   std::set<uint32_t> read_models;  // as in RouterHeartbeat
   uint32_t clients = 0;            // how many, as ClientCount gives it
-  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients, read_models, clients)
+  std::optional<uint64_t> free_disk_bytes;
+  SHEAF_FIELDS(memory_bytes, memory_limit_bytes, disk_bytes, has_clients, read_models, clients,
+               free_disk_bytes)
 };
 
 // What a node's witness record holds (shard/witness.h).

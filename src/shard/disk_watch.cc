@@ -32,6 +32,13 @@ void DiskWatch::Tick(const Status& refusal) {
     context_.host.Warn(failure.ok() ? "the disk works again" : Cat("the disk fails: ", failure));
   failure_ = std::move(failure);
 
+  if (context_.options.free_disk_bytes && !std::exchange(measuring_, true)) {
+    context_.host.Compute(Lane::kCatalog, context_.options.free_disk_bytes,
+                          [this](std::optional<uint64_t> bytes) {
+                            measuring_ = false;
+                            free_bytes_ = bytes;
+                          });
+  }
   if (disk_.read_only() || now - probed_at_ < interval || std::exchange(probing_, true)) return;
   probed_at_ = now;
   context_.host.Compute(
@@ -45,6 +52,7 @@ void DiskWatch::Tick(const Status& refusal) {
 void DiskWatch::Describe(Heartbeat& heartbeat) const {
   const Time now = context_.host.Now();
   heartbeat.disk_failure = failure_;
+  heartbeat.usage.free_disk_bytes = free_bytes_;
   heartbeat.disk_failing_for = failure_.ok() ? Duration() : now - failing_since_;
   if (now < slow_until_)
     heartbeat.vitals.troubles.push_back(

@@ -29,6 +29,8 @@ class DiskWatch {
   Time probed_at_;
   bool probing_ = false;
   Status last_probe_;
+  bool measuring_ = false;
+  std::optional<uint64_t> free_bytes_;
   std::optional<uint64_t> oldest_call_;
   Time oldest_call_since_;
   Time slow_until_;

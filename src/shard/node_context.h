@@ -31,6 +31,7 @@ struct NodeOptions {
   size_t loading_threads = 1;
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
   std::function<Vitals(const Catalog& known)> vitals = [](const Catalog&) { return Vitals(); };
+  std::function<std::optional<uint64_t>()> free_disk_bytes;        // optional; it may block
   std::function<bool()> misses_are_faults = [] { return false; };  // as AddressGuard says
   // Whether the catalog's other nodes have reached this one at its address. It is asked until they have.
   std::function<Status(const Catalog&)> check_reached = [](const Catalog&) { return Status(); };

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <limits>
 
 #include "base/log.h"
@@ -84,6 +85,11 @@ Status RunShard(const ConfigFile& file) {
   settings.node.check_reached = std::bind_front(CheckReached, std::ref(guard.reachability()));
   settings.node.process = guard.reachability().token().draw;
   settings.node.misses_are_faults = [&guard] { return guard.MissesAreFaults(); };
+  settings.node.free_disk_bytes = [folder = settings.data_dir]() -> std::optional<uint64_t> {
+    std::error_code error;
+    const uint64_t bytes = std::filesystem::space(folder, error).available;
+    return error ? std::nullopt : std::optional(bytes);
+  };
   const auto halt = [] { kill(getpid(), SIGTERM); };
   SHEAF_ASSIGN(const auto server, ShardServer::Start(settings, security, halt));
   guard.Watch(halt);

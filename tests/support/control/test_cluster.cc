@@ -238,6 +238,7 @@ void TestCluster::StepNode(FakeNode& node) {
   report.usage.clients = node.clients;
   report.usage.memory_bytes = node.memory_bytes;
   report.usage.memory_limit_bytes = node.memory_limit_bytes;
+  report.usage.free_disk_bytes = node.free_disk_bytes;
   report.vitals = node.vitals;
   report.level = node.level;
   report.misses_are_faults = node.misses_are_faults;

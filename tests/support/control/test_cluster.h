@@ -35,6 +35,7 @@ struct FakeNode {
   bool is_misfit = false;  // its disk rules out every catalog
   uint64_t memory_bytes = 0;
   uint64_t memory_limit_bytes = 0;
+  std::optional<uint64_t> free_disk_bytes;
   uint32_t level = kHighestLevel;
   Status refusal;       // of each draft and candidate
   Status send_failure;  // of each part of a rebalance
