@@ -85,6 +85,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [kubernetes](kubernetes.md) | 2027-01-09 | Jobs of plain commands found a cluster once, and roll it a reserved zone at a time. | `deploy/helm/sheaf`, `src/control/reservations.h` | Stands |
+| [checking-a-sweep](checking-a-sweep.md) | 2027-01-09 | A compaction reads each new chain back before the old files go. | `src/store/chain_check.h` | Stands |
+| [arenas-give-blocks-back](arenas-give-blocks-back.md) | 2027-01-09 | A table with many free slots moves its rows out of its sparsest blocks. | `src/store/repack.h` | Stands |
 | [coming-back-fast](coming-back-fast.md) | 2027-01-09 | A restart loads in parallel, current versions first, and a repair asks all peers at once. | `src/store/loader.h`, `src/shard/fetch_schedule.h` | Stands |
 | [a-deltas-writes](a-deltas-writes.md) | 2027-01-09 | The list of copies and the witness record are still written whole. | `src/store/copy_list.h` | Open |
 | [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/protocol/model_room.h` | Stands |
