@@ -15,6 +15,7 @@
 #include "model/view.h"
 #include "net/security.h"
 #include "net/send_pace.h"
+#include "protocol/catalog.h"
 #include "writer/shard_upload.h"
 
 namespace sheaf {
