@@ -54,7 +54,8 @@ def test_a_later_connect_survives_a_shortage_at_any_point(cluster: Cluster, tmp_
 
 
 @pytest.mark.parametrize(
-    "pattern", ["libsheaf.so", "libsheaf_torch.so", "java/libsheaf_jni.so", "python/sheaf/_native.cpython*.so"]
+    "pattern",
+    ["libsheaf.so", "libsheaf_torch.so", "java/libsheaf_jni.so", "python/sheaf/_native.cpython*.so"],
 )
 def test_no_library_has_a_thread_local_with_a_destructor(pattern: str) -> None:
     """The C library aborts if it has no memory to record one. Use PerThread()."""

@@ -17,7 +17,7 @@ from tests.interfaces.languages import build_go, build_java
 from tests.interfaces.support import DEADLINE_MS, run
 from tests.interfaces.test_hosts import build
 from tests.interfaces.test_in_doubt import ROWS, Scene
-from tests.interfaces.test_in_doubt import scene as scene  # noqa: PLC0414
+from tests.interfaces.test_in_doubt import scene as scene
 
 PROGRAMS = Path(__file__).with_name("one_call")
 # The call, its argument, and its outcomes on a healthy cluster and beside a stale survivor.
