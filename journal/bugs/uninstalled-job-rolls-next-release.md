@@ -6,4 +6,4 @@
 
 **Fix.** See [the chart's guards](../guarding-the-chart.md).
 
-**Test.** `test_every_later_helm_command_ends_an_unfinished_rollout`.
+**Test.** `uninstall` in `make test-kubernetes`.

@@ -513,6 +513,7 @@ TEST_F(GrpcServiceTest, AStalledCallIsResetThoughOthersOnItsConnectionGoOn) {
 TEST_F(GrpcServiceTest, AnAnswerThatWaitsItsTurnOnASlowLinkIsNotReset) {
   Start({});
   TestCaller caller(address());
+  caller.CatchUp();  // Until it has the server's settings, it begins only 100 calls.
   std::vector<int32_t> ids;
   while (ids.size() < 200) {
     ids.push_back(caller.Start(kLookup, LookupOf(1)));

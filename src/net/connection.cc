@@ -175,14 +175,20 @@ void Connection::SendLastWord(std::string_view why, Code code) {
 
 void Connection::OnEvents(uint32_t events) {
   if (!handshaking_ || handlers_.pacer == nullptr || (accepted_ && has_received_)) return Serve(events);
+  if (awaits_pacer_)
+    return FailUnless({Code::kUnavailable, "the connection ended before its handshake's turn"});
   handlers_.pacer->Add([self = shared_from_this(), events] {
     if (!self->socket_.valid()) return;
+    if (std::exchange(self->awaits_pacer_, false)) self->Detach();
     if (self->accepted_ && HasHungUp(self->socket_))
       return self->FailUnless({Code::kUnavailable, "the caller has given up"});
     const Status attached = self->Attach();
     attached.ok() ? self->Serve(events) : self->FailUnless(attached);
   });
-  Detach();
+  if (!accepted_) return Detach();
+  // It still hears of a hang-up, as when the quota displaces it, and so gives its descriptor back.
+  awaits_pacer_ = true;
+  loop_->ChangeEvents(socket_.get(), 0, *this);
 }
 
 void Connection::Serve(uint32_t events) {

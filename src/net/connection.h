@@ -184,6 +184,7 @@ class Connection final : public EventLoop::Watcher,
   std::string peer_host_;
   Time taken_at_;
   std::optional<int64_t> outdated_unix_s_;
+  bool awaits_pacer_ = false;
   uint64_t changes_judged_ = 0;  // of the identity
   Time arrived_;                 // of the last bytes read
   Time drained_ = Now();         // whatever is still unread came later

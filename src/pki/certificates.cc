@@ -146,17 +146,19 @@ Result<Identity> MakeIdentity(const CertificateRequest& request, const Identity*
   return made;
 }
 
-// The certificate is written last, so one that exists has its key.
-Status Save(const Identity& identity, const CertificateFiles& files) {
-  const Owned<BIO, BIO_free> key(BIO_new(BIO_s_mem()));
-  const Owned<BIO, BIO_free> certificate(BIO_new(BIO_s_mem()));
-  SHEAF_TRY(Checked(key && certificate &&
-                        PEM_write_bio_PrivateKey(key.get(), identity.key.get(), nullptr, nullptr, 0, nullptr,
-                                                 nullptr) == 1 &&
-                        PEM_write_bio_X509(certificate.get(), identity.certificate.get()) == 1,
-                    Cat("encode ", files.cert)));
-  SHEAF_TRY(WriteFile(files.key, Contents(key.get()), 0600));
-  return WriteFile(files.cert, Contents(certificate.get()));
+Status SaveKey(const Identity& identity, const std::string& path) {
+  const Owned<BIO, BIO_free> pem(BIO_new(BIO_s_mem()));
+  SHEAF_TRY(Checked(pem && PEM_write_bio_PrivateKey(pem.get(), identity.key.get(), nullptr, nullptr, 0,
+                                                    nullptr, nullptr) == 1,
+                    Cat("encode ", path)));
+  return WriteFile(path, Contents(pem.get()), 0600);
+}
+
+Status SaveCertificate(const Identity& identity, const std::string& path) {
+  const Owned<BIO, BIO_free> pem(BIO_new(BIO_s_mem()));
+  SHEAF_TRY(
+      Checked(pem && PEM_write_bio_X509(pem.get(), identity.certificate.get()) == 1, Cat("encode ", path)));
+  return WriteFile(path, Contents(pem.get()));
 }
 
 // An existing certificate is kept, which must not hide that it lacks a host that was asked for.
@@ -207,16 +209,23 @@ Status Complete(const fs::path& dir, const std::vector<CertificateRequest>& requ
         return Error(Code::kConflict, dir, " holds certificates but not their authority, ca.pem");
       }
     }
-    if (PathExists(authority_files.key)) {
+    // The certificate waits under another name until its key is stored, so a run that ends early can be
+    // resumed.
+    const std::string pending = authority_files.cert + ".pending";
+    if (!PathExists(authority_files.key)) {
+      // A name of its own makes another cluster's certificate fail as "unknown CA", not as a bad signature.
+      const CertificateRequest request{.name = Cat("Sheaf CA ", Uid::New()), .days = kAuthorityDays};
+      SHEAF_ASSIGN(const Identity authority, MakeIdentity(request, nullptr));
+      SHEAF_TRY(SaveCertificate(authority, pending));
+      SHEAF_TRY(SaveKey(authority, authority_files.key));
+    } else if (!PathExists(pending)) {
       return Error(
           Code::kConflict, authority_files.key,
           " is an authority's key, and its ca.pem is missing: copy that back from a server's tls_ca, or "
           "make a new set in another folder");
     }
-    // A name of its own makes another cluster's certificate fail as "unknown CA", not as a bad signature.
-    const CertificateRequest request{.name = Cat("Sheaf CA ", Uid::New()), .days = kAuthorityDays};
-    SHEAF_ASSIGN(const Identity authority, MakeIdentity(request, nullptr));
-    SHEAF_TRY(Save(authority, authority_files));
+    if (rename(pending.c_str(), authority_files.cert.c_str()) != 0)
+      return ErrnoError(Cat("cannot rename ", pending));
   }
   for (const CertificateRequest& request : requests) {
     const std::string path = CertificateFilesOf(dir, request.name).cert;
@@ -248,7 +257,8 @@ Result<CertificateFiles> IssueCertificate(const fs::path& dir, const Certificate
     SHEAF_TRY(CheckClusterName(named.cluster).Within(Cat("the cluster's name in ", dir)));
   }
   SHEAF_ASSIGN(const Identity identity, MakeIdentity(named, &authority));
-  SHEAF_TRY(Save(identity, files));
+  SHEAF_TRY(SaveKey(identity, files.key));  // first, so that a certificate which exists has its key
+  SHEAF_TRY(SaveCertificate(identity, files.cert));
   return files;
 }
 

@@ -194,5 +194,14 @@ TEST_F(CertificatesTest, GrpcCallersGetTheAuthorityWithNoList) {
   EXPECT_EQ(*ReadFile(dir_ / "grpc-ca.crt"), plain);
 }
 
+TEST_F(CertificatesTest, ARunThatEndedBetweenTheAuthoritysTwoFilesIsResumed) {
+  const fs::path again = fs::path(temp_.path()) / "again";
+  fs::create_directory(again);
+  fs::copy(dir_ / "ca.pem", again / "ca.pem.pending");
+  fs::copy(dir_ / "ca.key", again / "ca.key");
+  ASSERT_TRUE(MakeClusterCertificates(again).ok());
+  EXPECT_TRUE(SignedBy(again / "node.pem", dir_ / "ca.pem"));
+}
+
 }  // namespace
 }  // namespace sheaf

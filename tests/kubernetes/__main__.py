@@ -47,7 +47,11 @@ def await_job(name: str, outcome: str = "Complete") -> None:
 
 
 def uninstall() -> None:
+    run(
+        "kubectl", "create", "job", "sheaf-roll", "--image=localhost/sleep:test"
+    )  # as of an upgrade that hung
     run("helm", "uninstall", "sheaf", "--cascade=foreground", "--wait", TIMEOUT)
+    assert "sheaf-roll" not in [job["metadata"]["name"] for job in get("jobs")["items"]]
 
 
 @contextlib.contextmanager

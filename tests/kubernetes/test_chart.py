@@ -44,9 +44,7 @@ def test_its_image_is_the_one_that_is_built() -> None:
 
 def test_540_nodes_roll_in_three_steps() -> None:
     rendered = render("shards=180")
-    assert rendered.count("replicas: 180") == 3
-    for event in ("post-upgrade", "post-rollback"):
-        assert one_object(rendered, f"helm.sh/hook: {event}").count('"safe-to-stop"') == 3
+    assert rendered.count("replicas: 180") == rendered.count('"safe-to-stop"') == 3
 
 
 def test_budgets_name_how_many_pods_must_stay() -> None:
@@ -101,8 +99,8 @@ def test_a_rollbacks_guard_looks_at_etcd() -> None:
     must_hold("release-name-etcd" in one_object(render(), "name: release-name-rollback-guard"), "no step")
 
 
-def test_every_later_helm_command_ends_an_unfinished_rollout() -> None:
-    assert "name: release-name-roll\n" in one_object(render(), "pre-upgrade,pre-rollback,pre-delete")
+def test_rendered_files_have_one_job_of_each_name() -> None:
+    assert render().count("name: release-name-roll\n") == 1
 
 
 def test_shard_nodes_restart_for_their_own_settings_only() -> None:

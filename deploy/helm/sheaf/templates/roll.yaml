@@ -69,13 +69,18 @@ spec:
 {{- $isBlind = true }}
 {{- end }}
 {{- end }}
-{{ include "sheaf.roll" (list . "post-rollback" list) }}
-{{- if or $isBlind (include "sheaf.shard.isOutdated" .) }}
+{{- $isOutdated := and (not $isBlind) (include "sheaf.shard.isOutdated" .) }}
+{{ include "sheaf.roll" (list . (ternary "post-upgrade,post-rollback" "post-rollback" $isBlind) list) }}
+{{- if $isOutdated }}
 ---
 {{ include "sheaf.roll" (list . "post-upgrade" $unstarted) }}
 {{- end }}
+{{- /*
+Helm deletes the job of this name before it makes this one, which has no pod. So none outlives its revision.
+Files that are rendered without a cluster leave it out, since other tools refuse two objects of one name.
+*/}}
+{{- if lookup "v1" "ConfigMap" .Release.Namespace "" }}
 ---
-{{- /* Helm deletes the job of this name before it makes this one, which has no pod. So none outlives its revision. */}}
 apiVersion: batch/v1
 kind: Job
 {{ include "sheaf.metadata" (list . "roll") }}
@@ -88,3 +93,4 @@ spec:
     {{- include "sheaf.job.pod" . | nindent 4 }}
       containers:
         {{- list . "never" "sheaf --version" | include "sheaf.job.step" }}
+{{- end }}
