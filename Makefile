@@ -19,7 +19,7 @@ ctest = $(IN_ENV) scripts/ctest.sh build/$(1) -j$(TEST_JOBS)
 
 .PHONY: build check check-hosts check-planted check-upgrade demo env python package lint format fuzz perf time-interfaces clean
 .PHONY: tools libraries build-asan build-tsan test test-cpp test-simulations test-python test-asan test-tsan test-package
-.PHONY: image image-tree test-kubernetes
+.PHONY: test-known-issues image image-tree test-kubernetes
 .NOTPARALLEL:
 
 build:
@@ -51,6 +51,11 @@ python: env
 test-python: python
 	@$(INSTALL) test
 	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder
+
+test-known-issues: python
+	@$(INSTALL) test
+	$(call ctest,release) --tests-regex KnownGap
+	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadgroup -m xfail -rx
 
 perf: build
 	@$(INSTALL) test

@@ -63,7 +63,7 @@ So did `cpu-quota-stalls-lookups` and `grpc-handshake-storm`, which need quiet c
 - **Drills.** Nine answers were "marked in full health", 2 s after everything had restarted and before any leader. The marks were right. The checker took the time between two healthy statuses for healthy, even with a fault in it.
   Mended, it passes the same record, still judges 37,007 of those 41,892 answers, and passed a new run.
 - **Operations.** A rolling restart passed the limit of 120 s while still advancing. At a load of 370, drafts took 3 to 16 s each, back to back. The run was not repeated on a calm machine.
-- **`silent-shard-overloaded`** allows 30 refusals in 600, and got 31. Alternate runs then got 35, 30 and 24 at `b02800c0`, and 31, 37 and 29 on the final code. It is a [known issue](../docs/reference/known-issues.md).
+- **`silent-shard-overloaded`** allows 30 refusals in 600, and got 31. Alternate runs then got 35, 30 and 24 at `b02800c0`, and 31, 37 and 29 on the final code. It is a [known issue](../README.md#known-issues).
 - **`serving-silent-routers`** had 50 of 60 new clients late, on eight crowded cores. The new pace of dialling was the first suspect, wrongly. On three such cores the slowest took 4.2, 2.9 and 2.1 s before it, and 2.0, 2.0 and 1.9 s after.
   On one core, 43 were late behind the fault injector, and none with the routers paused instead.
 - **`key-evicted-by-other-model`** and **`full-catalog-retires-other-model`** gave no verdict, apparently for want of time at a load of 450.
