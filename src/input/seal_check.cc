@@ -158,8 +158,7 @@ bool HasSeal(const fs::path& folder, const std::set<std::string>& skip) {
   for (fs::path above : std::set{NormalPath(folder), RealPath(folder)}) {
     for (bool goes_on = true; goes_on; above = above.parent_path()) {
       if (const Result<SumsFile> list = ReadSumsFile(above); list.ok() && list->is_seal) return true;
-      goes_on = IsInS3(folder) ? above == NormalPath(folder) && IsInS3(above.parent_path())
-                               : above.has_relative_path();
+      goes_on = !IsInS3(folder) && above.has_relative_path();
     }
   }
   return false;

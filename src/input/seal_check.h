@@ -36,8 +36,8 @@ Result<Seals> CheckSealedNames(const std::vector<std::filesystem::path>& files,
                                const std::set<std::filesystem::path>& found,
                                const std::set<std::string>& skip);
 
-// Whether the folder lies under a seal, none of whose checks is skipped. Only that shows that a save has
-// ended: any other list may be one that each rank adds to.
+// Whether the folder has a seal, or on a disk lies under one, none of whose checks is skipped. Only that
+// shows that a save has ended: any other list may be one that each rank adds to.
 bool HasSeal(const std::filesystem::path& folder, const std::set<std::string>& skip);
 
 // Fails if `file`, which the list or checksum `record` names, is gone, and could have changed what is

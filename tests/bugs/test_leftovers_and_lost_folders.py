@@ -1,5 +1,6 @@
 """Unsealed folders of a save that died or was reused. Sheaf assumes that those which look sound are."""
 
+import contextlib
 import os
 from collections.abc import Callable, Iterator
 from hashlib import sha256
@@ -13,7 +14,7 @@ import pytest
 
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.interfaces.support import Cluster, running_cluster
+from tests.interfaces.support import SHEAF, Cluster, run, running_cluster
 from tests.scenarios.support import new_rows, save
 
 
@@ -121,3 +122,29 @@ def test_column_halves_that_are_named_as_parts_are_not_joined_by_row(shared: Clu
     for number, half in enumerate(np.hsplit(np.eye(4, dtype=np.float32), 2)):
         np.save(tmp_path / f"halves/vectors-{number}-of-2.npy", half)
     must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "twice the rows, of half the width")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="an export lists the IDs of any table")
+def test_a_numbered_table_needs_no_flag_after_its_export_is_published(
+    shared: Cluster, tmp_path: Path
+) -> None:
+    tables = {"t": np.eye(4, dtype=np.float32)}
+    sheaf.publish(shared, tables, model="numbered")
+    run(SHEAF, "export", "--cluster", shared.folder, "--model", "numbered", tmp_path)
+    sheaf.publish_files(shared, tmp_path, model="numbered")
+    must_hold(
+        not is_refused(lambda: sheaf.publish(shared, tables, model="numbered")), "a sound save was refused"
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it makes the very calls of the rerun's rank")
+def test_a_rank_that_begins_only_after_its_jobs_cancel_cannot_fill_the_rerun(shared: Cluster) -> None:
+    def begin() -> sheaf.Draft:
+        return sheaf.Draft(shared, {"late": sheaf.Replace(4, "float32")}, key="job")
+
+    begin().cancel()
+    rerun = begin()
+    with contextlib.suppress(sheaf.ConflictError):
+        with begin().part() as late:
+            late.write("late", [1], np.ones((1, 4), np.float32))
+        must_hold(not rerun.commit(), "the cancelled job's row was published")

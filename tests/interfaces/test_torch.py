@@ -293,7 +293,8 @@ def test_threads_may_share_a_packaged_model_whose_lookups_fail(
     publish(cluster, table)
     ahead_of_time(sparse)
     flags = [f"-I{folder}" for folder in include_paths()]
-    flags += [f"-Wl,-L,{folder},-rpath,{folder}" for folder in (*library_paths(), f"{sys.prefix}/lib")]
+    for folder in (*library_paths(), f"{sys.prefix}/lib"):
+        flags += [f"-L{folder}", f"-Wl,-rpath,{folder}"]
     flags += ["-Wl,--disable-new-dtags", "-ltorch_cpu", "-lc10", "-pthread"]
     run(
         "c++",
