@@ -53,6 +53,7 @@ class CopyFetch : public std::enable_shared_from_this<CopyFetch> {
 
   bool transferring() const { return transferring_; }
   bool has_begun() const { return schedule_.has_value(); }  // the transfer, which may be over
+  uint64_t fetched_bytes() const { return fetched_bytes_; }
   const Manifest& manifest() const { return request_.manifest; }
 
   // Whether rows have arrived since the last call, or are being sealed, or a peer may still be listing them.

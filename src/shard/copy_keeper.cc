@@ -126,7 +126,8 @@ void CopyKeeper::CountProgress() {
   bool any_fetch_advanced = false;
   for (const auto& [key, effort] : efforts_) {
     const bool fetches = effort.fetch != nullptr && effort.fetch->TakeProgress();
-    if (fetches || effort.sealing) progress_.at(effort.shard).Advance();
+    if (fetches) progress_.at(effort.shard).Reach(effort.fetch->fetched_bytes());
+    if (fetches || (effort.sealing && !effort.is_head_start)) progress_.at(effort.shard).Advance();
     any_fetch_advanced = any_fetch_advanced || fetches;
   }
   for (const auto& [key, effort] : efforts_) {
@@ -415,6 +416,7 @@ std::vector<Uid> CopyKeeper::SameDraftsCopies(const CopyKey& key) const {
 void CopyKeeper::Seal(const CopyKey& key, const SealSpec& spec, Effort& effort) {
   if (effort.fetch != nullptr) effort.fetch->Cancel();
   effort.sealing = true;
+  effort.is_head_start = spec.key != key;
   context_.host.Compute(
       Lane::kStore,
       [&store = store_, spec] {
@@ -431,7 +433,7 @@ void CopyKeeper::OnSealed(const CopyKey& key, const Result<CopyHandle>& copy) {
   Effort& effort = efforts_.at(key);
   effort.sealing = false;
   if (copy.ok()) {
-    progress_.at(effort.shard).Finish();
+    if (!effort.is_head_start) progress_.at(effort.shard).Finish();
     Hold(**copy);
   } else {
     const Status& failure = copy.status();

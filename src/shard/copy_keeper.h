@@ -94,6 +94,7 @@ class CopyKeeper {
     bool is_backfill = false;  // the node had the current version when its transfer began
     bool gave_way = false;     // since its last search in vain
     bool sealing = false;
+    bool is_head_start = false;  // that seal is no progress, since the node may reach no peer for the rest
     bool seal_failed = false;
     bool twin_tried = false;  // since the last fetch
     std::shared_ptr<CopyFetch> fetch;

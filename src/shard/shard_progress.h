@@ -17,10 +17,17 @@ class ShardProgress {
     if (failed_transfers_ < kMostFailedTransfers) ++count_;
   }
 
+  // The transfer that is under way has come this far.
+  void Reach(uint64_t bytes) {
+    if (bytes <= furthest_bytes_) return;
+    furthest_bytes_ = bytes;
+    failed_transfers_ = 0;
+  }
+
   // A copy is whole.
   void Finish() {
     ++count_;
-    failed_transfers_ = 0;
+    failed_transfers_ = furthest_bytes_ = 0;
     disk_refusal_ = {};
     first_short_of_space_.reset();
     short_of_space_for_ = {};
@@ -46,11 +53,12 @@ class ShardProgress {
 
  private:
   // Publishes wait for a node that advances, so one that only ever starts again must not seem to.
-  static constexpr uint64_t kMostFailedTransfers = 3;
+  static constexpr uint64_t kMostFailedTransfers = 8;
 
   uint64_t count_ = 0;
   bool is_outrun_ = false;
-  uint64_t failed_transfers_ = 0;
+  uint64_t furthest_bytes_ = 0;
+  uint64_t failed_transfers_ = 0;  // since one came that far
   Status disk_refusal_;
   std::optional<Time> first_short_of_space_;
   Duration short_of_space_for_{};

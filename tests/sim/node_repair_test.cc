@@ -63,6 +63,38 @@ TEST_F(NodeRepairTest, CountsProgressOnlyWhileRowsArriveAndSaysWhenItIsOutrun) {
   EXPECT_TRUE(report_.copies.at(0).is_outrun);
 }
 
+TEST_F(NodeRepairTest, ARepairThatOnlyEverStartsAgainCountsNoProgressUntilItGetsFurther) {
+  Publish(ChangeKind::kReplace, CountingRows(10'000, 0));
+  WipeAndStart(0);
+  simulator_.RunFor(30s);
+  for (int interruptions = 1; interruptions <= 10; ++interruptions) {
+    for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+    simulator_.RunFor(3 * kAmpleTime);
+    for (const size_t node : {1, 2}) nodes_[node]->Start();
+    simulator_.RunFor(6s);
+    EXPECT_EQ(Advances(), interruptions < 8) << interruptions;
+  }
+  simulator_.RunFor(30s);
+  EXPECT_TRUE(Advances());
+}
+
+TEST_F(NodeRepairTest, SealingOnlyTheTablesThatADraftReplacesIsNoProgress) {
+  const Uid base = Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  WipeAndStart(0);
+  control_.Open(ChangeKind::kReplace, CountingRows(10, 100));
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  ASSERT_TRUE(Call(0, kWriteRows, Encode(control_.Rows())).ok());
+  ASSERT_TRUE(Call(0, kFinishUpload, Encode(control_.Tally())).ok());
+  control_.Seal();
+  control_.catalog.drafts[0].base = base;
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  ASSERT_EQ(nodes_[0]->CopiesOnDisk().size(), 1);
+  EXPECT_EQ(report_.copies.at(0).progress, 0);
+}
+
 TEST_F(NodeRepairTest, FetchesTheCurrentVersionFirstWheneverItsPeersReturn) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(500, 1000));
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(500, 2000));
