@@ -7,8 +7,9 @@
 
 namespace sheaf {
 
-void FirstViews::Add(const std::string& address, Source source, View view, const std::string& name) {
-  offers_.insert_or_assign(address, Offer{source, std::move(view), name.empty() ? address : name});
+void FirstViews::Add(const std::string& address, Source source, View view, const std::string& name,
+                     bool has_lease) {
+  offers_.insert_or_assign(address, Offer{source, std::move(view), name.empty() ? address : name, has_lease});
 }
 
 bool FirstViews::RestsOnOneNode() const {
@@ -24,6 +25,10 @@ Result<View> FirstViews::Decide() {
   std::set<Uid> replaced;
   for (const auto& [address, offer] : offers)
     replaced.insert(offer.view.ancestors.begin(), offer.view.ancestors.end());
+  for (const auto& [address, offer] : offers) {
+    if (offer.source == Source::kController || (offer.source == Source::kNode && offer.has_lease))
+      replaced.erase(offer.view.cluster);
+  }
   const auto is_replaced = [&](const auto& offer) { return replaced.contains(offer.second.view.cluster); };
   if (!std::ranges::all_of(offers, is_replaced)) std::erase_if(offers, is_replaced);
   const auto is_routers = [](const auto& offer) { return offer.second.source == Source::kRouter; };

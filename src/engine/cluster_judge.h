@@ -17,13 +17,14 @@ enum class Source : uint8_t { kNode, kRouter, kController };
 class FirstViews {
  public:
   // With its `name`, a server that answers at several addresses counts once.
-  void Add(const std::string& address, Source source, View view, const std::string& name = "");
+  void Add(const std::string& address, Source source, View view, const std::string& name = "",
+           bool has_lease = false);
   bool empty() const { return offers_.empty(); }
   // One shard node alone may have another cluster's disk.
   bool RestsOnOneNode() const;
-  // Empties it, and gives the newest. A cluster does not count beside one that was restored from it. Routers
-  // may have outlived their cluster, so they count only if nobody else does. It is an error if those that
-  // count disagree.
+  // Empties it, and gives the newest. A cluster does not count beside one that was restored from it, unless
+  // it still has a leader or a node under lease. Routers may have outlived their cluster, so they count only
+  // if nobody else does. It is an error if those that count disagree.
   Result<View> Decide();
 
  private:
@@ -31,6 +32,7 @@ class FirstViews {
     Source source;
     View view;
     std::string server;
+    bool has_lease;
   };
 
   std::map<std::string, Offer> offers_;

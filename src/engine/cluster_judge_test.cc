@@ -75,6 +75,15 @@ TEST(FirstViews, ARestoredClusterPrevailsOverItsAncestors) {
   }
 }
 
+TEST(FirstViews, ButNotOverOneThatStillHasALeaderOrALease) {
+  for (const Source source : {Source::kNode, Source::kController}) {
+    FirstViews views;
+    views.Add("live", source, ViewOf(kOld, 9), "", /*has_lease=*/source == Source::kNode);
+    views.Add("rehearsal", Source::kNode, ViewOf(kChild), "", /*has_lease=*/true);
+    EXPECT_THAT(views.Decide().status().message(), HasSubstr("disagree"));
+  }
+}
+
 TEST(FirstViews, TwoRestoresOfOneClusterDisagree) {
   FirstViews views;
   views.Add("seed-1", Source::kNode, ViewOf(kChild));

@@ -477,7 +477,7 @@ Status Directory::Consider(const std::string& address, View view) {
   } else if (view.mark() > 0) {
     if (first_views_.empty()) AwaitFirstViews();
     const auto& [source, name] = greeted_[address];
-    first_views_.Add(address, source, std::move(view), name);
+    first_views_.Add(address, source, std::move(view), name, !MayBeStale(last_health_));
   } else if (!view_ || view != *view_) {
     Adopt(std::move(view));
   }
@@ -510,7 +510,15 @@ void Directory::DecideFirstViews() {
       AskSeeds();
     }
     if (!asking_.empty() && Now() < second_opinion_by_) return AwaitFirstViews();
+    // Thousands of clients whose seeds are only slow must not turn to the controllers.
+    if ((asking_.empty() || in_router_) && servers_.seeds.size() > 1 && !servers_.controllers.empty() &&
+        !std::exchange(sought_leaders_opinion_, true)) {
+      second_opinion_by_ = Now() + kWaitForSecondOpinion;
+      AskSome(servers_.controllers, kPanelSize);
+      return AwaitFirstViews();
+    }
   }
+  sought_leaders_opinion_ = false;
   second_opinion_by_ = slow_seed_by_ = kNever;
   Result<View> view = first_views_.Decide();
   Status status = view.status();
@@ -589,12 +597,12 @@ void Directory::FinishRollCall() {
   if (!has_left_view()) SetOutage(outage);
   if (!chooses_cluster_) return;
   std::optional<ClusterId> next = roll_call.Heir(own);
+  if (!next && in_router_) next = roll_call.Successor(own, !config_.controllers.empty());
   const size_t listed = view_ ? view_->nodes.size() : 0;
   const size_t seeds = servers_.seeds.size();
   if (next &&
       !roll_call.HasTakenOver(*next, listed == 0 || seeds == 0 ? listed + seeds : std::min(listed, seeds)))
     return;
-  if (!next && in_router_) next = roll_call.Successor(own, !config_.controllers.empty());
   if (next) Join(*next);
 }
 

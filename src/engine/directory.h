@@ -183,6 +183,7 @@ class Directory final : public ViewSource {
   EventLoop::Timer first_views_timer_;
   Time slow_seed_by_ = kNever;
   Time second_opinion_by_ = kNever;  // once it has asked the seeds
+  bool sought_leaders_opinion_ = false;
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;
   std::map<std::string, std::pair<Source, std::string>> greeted_;  // each address's kind of server, and name

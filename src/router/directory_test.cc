@@ -246,6 +246,22 @@ TEST_F(DirectoryTest, OneNodeStandsInForDeadRouters) {
   directory_.reset();
 }
 
+TEST_F(DirectoryTest, TheLeaderIsAskedIfOnlyOneSeedAnswers) {
+  EventLoop loop("leader");
+  Server leader(loop, Security::Insecure({.role = Role::kController, .name = "leader"}));
+  const auto asked = std::make_shared<std::atomic<bool>>(false);
+  leader.Handle(kGetView, kAnyRight, [asked](const Bytes&, const Responder& responder) {
+    *asked = true;
+    responder.Reply(GetViewReply{.view = View{.cluster = kNew, .published = 1, .released = 1}});
+  });
+  ASSERT_TRUE(leader.Listen("127.0.0.1:0").ok());
+  node_.SetView(ViewOf(kDefaultModelName, kDefaultModel, 5, 5));
+  ClusterConfig config{.seeds = {node_.address(), "127.0.0.1:1"}};
+  config.controllers = {leader.address()};
+  Start(config);
+  EXPECT_TRUE(Eventually([&] { return asked->load(); }));
+}
+
 class DirectoryAfterRestores : public DirectoryTest {
  protected:
   // The view lists no server, so the reader asks only what its configuration names.
@@ -296,6 +312,16 @@ TEST_F(DirectoryAfterRestores, AModelThatTheSnapshotsLackIsSaidToBeLost) {
   node_.SetView(restored);
   ASSERT_TRUE(Eventually([&] { return directory_->outage().code() == Code::kNotFound; }));
   EXPECT_THAT(directory_->outage().message(), HasSubstr("lost in a restore"));
+}
+
+TEST_F(DirectoryAfterRestores, ARouterFollowsNoUnrelatedClusterOnOneSeedOfThree) {
+  Become({.founding = kOld}, 5);
+  Start({.seeds = {node_.address(), "127.0.0.1:1", "127.0.0.1:2"}}, /*in_router=*/true);
+  ASSERT_TRUE(Eventually([&] { return listener_.Get().cluster == kOld; }));
+  Become({.founding = kNew}, 9);
+  ASSERT_TRUE(Eventually([&] { return !directory_->outage().ok() || listener_.Get().cluster == kNew; }));
+  EXPECT_THAT(directory_->outage().message(), HasSubstr("answers at its addresses"));
+  EXPECT_EQ(security_.identity().cluster().founding, kOld);
 }
 
 TEST_F(DirectoryAfterRestores, ARouterLeavesOneThatNeverGaveItAVersion) {

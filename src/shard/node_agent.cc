@@ -164,7 +164,7 @@ void NodeAgent::Declare() {
   const uint64_t known = catalogs_.known().stamp.published;
   const uint64_t overdue = std::min(link_.overdue(), known);
   // A publish may have returned without this node, until a leader's first word with proof.
-  const bool is_leased = context_.host.LeaseNow() < link_.lease_end();
+  const bool is_leased = context_.host.LeaseNow() + kDeclareInterval < link_.lease_end();
   if (!std::exchange(was_leased_, is_leased) || !is_leased || known < known_without_leader_)
     known_without_leader_ = known;
   // No leader would wait for the end of a grace that it cannot hear of.
@@ -175,7 +175,10 @@ void NodeAgent::Declare() {
   const Health health = !belongs || withholds ? Health::kCutOff
                         : HoldsCurrent()      ? Health::kServing
                                               : Health::kBehind;
-  context_.host.Declare(!catalogs_.foreign() ? shown.cluster : Uid(), health, gossip_.LeaseEnd());
+  // Peers vouch for what the node knows. Only a leader waits until it requires that too.
+  const bool requires_all = read_path_.news().required() >= known;
+  context_.host.Declare(!catalogs_.foreign() ? shown.cluster : Uid(), health,
+                        requires_all ? gossip_.LeaseEnd() : std::min(gossip_.LeaseEnd(), link_.lease_end()));
 }
 
 void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {

@@ -7,7 +7,7 @@ import pytest
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import eventually
 from tests.scenarios.restoring import put_back, take_snapshots
-from tests.scenarios.support import Cluster, new_rows, replicas
+from tests.scenarios.support import Cluster, Tables, new_rows, replicas
 
 SEATED = replicas(0)
 SHAPE = ("--shards", 1, "--routers", 0)
@@ -15,7 +15,7 @@ SHAPE = ("--shards", 1, "--routers", 0)
 pytestmark = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a harmless run looks the same")
 
 
-def rows():
+def rows() -> Tables:
     return {"t": new_rows(range(10))}
 
 

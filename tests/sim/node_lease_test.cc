@@ -138,6 +138,22 @@ TEST_F(NodeLeaseTest, ALeaseEndsThoughTheAgentIsStalled) {
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
+TEST_F(NodeLeaseTest, PeersDoNotLengthenTheLeaseOfANodeThatCannotShowWhatItKnows) {
+  Lead();
+  Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  nodes_[0]->Hang(Lane::kCatalog, 2 * kAmpleTime);
+  control_.Publish();
+  TellAll();
+  simulator_.RunFor(kNodeLease);
+  leads_ = false;
+  constexpr Duration kUntilPeersAreAsked = 2280ms;
+  simulator_.RunFor(kUntilPeersAreAsked);
+  ASSERT_TRUE(Call(0, kCompareCatalogs, Encode(control_.News())).ok());  // It declares its health anew.
+  nodes_[0]->life().paused_until = simulator_.now() + kAmpleTime;
+  simulator_.RunFor(kNodeLease - kUntilPeersAreAsked);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+}
+
 TEST_F(NodeLeaseTest, ALeaseEndsWhileTheMachineIsSuspended) {
   Lead();
   network_.Cut("a", "*");
