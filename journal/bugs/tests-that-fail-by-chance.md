@@ -12,4 +12,7 @@
 | Copies of paused nodes' folders | `SIGSTOP` returns before the threads stop. | `freeze` waits for them. |
 | The checker's rolling restart | Fifteen steps had one command's 120 s. | Each step has them. |
 
+Another model reviewed these, and found two looser. The three lookups retried after any error, and now only after `version_unavailable`. A rolling restart may take longer in all,
+though one that stands still fails as before.
+
 etcd's logs of finished clusters took 9.5 GB, and are now deleted when a worker leaves a file. CI runs at most 16 clusters, and two simulations, at once.

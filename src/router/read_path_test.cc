@@ -288,7 +288,7 @@ TEST_P(ReadPathTest, ACacheFillHeldFromTheOldVersionNeverLeaksIntoTheNew) {
 // A lookup waits only a second for its version, which a stalled machine can use up.
 uint64_t VersionOnceHeardOf(Query& query, Reader& reader) {
   auto outcome = query.Ask(reader);
-  if (!outcome.ok()) outcome = query.Ask(reader);
+  if (outcome.status().code() == Code::kVersionUnavailable) outcome = query.Ask(reader);
   EXPECT_TRUE(outcome.ok()) << outcome.status().ToString();
   return outcome.ok() ? outcome->version : 0;
 }
