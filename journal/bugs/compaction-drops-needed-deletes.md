@@ -8,6 +8,7 @@ The next sweep saw that S hid nothing in A', and dropped it from both chains. No
 **Fix.** A delete is called idle only if its layer has one base. And [every new chain is read back](../checking-a-sweep.md) before the old files go.
 
 **Files that are already spoilt.** A load compares every chain with its digest, so the first start of this release sets the copy aside, and the node is unready until it has fetched it from a peer's memory.
+We let `cb1553f8` spoil all three replicas, and upgraded them in turn, waiting for `/ready`. Each logged the damage and fetched the version, and all three then restarted together and served it.
 If all the replicas are spoilt and stop together, the deletes are on no disk, and the version is lost. So upgrade one node at a time.
 
 **Tests.** `SweepTest.KeepsDeletesThatOnlyACopyWhichWasSetAsideNeeds`. The store's random history now sweeps beside copies that are set aside, and loads a copy of the disk after every step.

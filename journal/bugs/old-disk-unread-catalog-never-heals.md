@@ -9,6 +9,6 @@
 **Fix.** A version's identity bears a mark of 24 bits from the branch that made it, and that outlives the listing. `Lineage::Made` alone would not do, since it passes any identity
 of format 1. While nothing shows the owner, `status` says so, and what to do.
 
-**Left.** Retired copies from format 1 have no mark, and show nothing. `NodeDiskTest.KnownGapAnUnmarkedOne…` pins it.
+**Left.** Retired copies from format 1 have no mark, and show nothing. `NodeDiskTest.KnownGapADiskWithAnUnreadableCatalog…` pins it.
 
 **Test.** `NodeDiskTest.ACopyOfARetiredVersionShowsThatADiskWithNoUsableCatalogIsTheClustersOwn`.

@@ -152,6 +152,17 @@ bool NeededByDraft(const Catalog& catalog, const std::string& name, uint32_t sha
   });
 }
 
+// A rollout must not get past a node whose seat is still being filled, and only a duty keeps that unready.
+bool AwaitsSuccessor(const Term& term, const VersionRecord& version, uint32_t shard,
+                     const std::string& name) {
+  const auto is_filling = [&](const std::string& replica) {
+    return UpNodes(term)(replica) && !term.fleet.Holds(replica, version.manifest.identity, shard);
+  };
+  return CountHeld(term, version, shard) < term.catalog.replica_count &&
+         std::ranges::any_of(term.catalog.replicas[shard], is_filling) &&
+         !SeatsByNode(term.catalog).contains(name);
+}
+
 void ReleaseExtraHolders(Term& term, VersionRecord& version) {
   for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
     const std::vector<std::string>& replicas = term.catalog.replicas[shard];
@@ -171,7 +182,8 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
       const bool stalled = may_give_up && term.headway.SurelyStalledFor(name, shard) > kLongestStall;
       if (refused) term.headway.NoteRefusal(name, shard);
       if (stalled) term.headway.NoteSetback(name, term.fleet);
-      if (!is_replicated && !leaves_nothing && !refused && !stalled) return false;
+      const bool gives_up = (refused || stalled) && !AwaitsSuccessor(term, version, shard, name);
+      if (!is_replicated && !leaves_nothing && !gives_up) return false;
       term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
       version.released[shard].push_back(name);
       return true;

@@ -60,6 +60,23 @@ TEST(Seating, AReplicaThatReturnsTooSmallGivesWayToASpareWithRoom) {
   EXPECT_THAT(cluster.Saved().replicas[0], ElementsAre("s0r0", "spare", "s0r2"));
 }
 
+// Its readiness is all that keeps a rollout from erasing the next replica.
+TEST(Seating, AReplicaThatReturnsTooSmallStaysAHolderUntilItsSuccessorIsFull) {
+  TestCluster cluster(1);
+  PublishTenMebibytes(cluster);
+  cluster.AddNode("spare").stalled = cluster.nodes["s0r1"].stalled = true;
+  cluster.nodes["s0r1"].memory_bytes = 0;
+  cluster.nodes["s0r1"].memory_limit_bytes = 9 * kMebibyte;
+  cluster.nodes["s0r1"].short_of_memory_for[cluster.Saved().Current()->manifest.identity];
+  cluster.Wipe("s0r1");
+  cluster.Run(10s);
+  ASSERT_THAT(cluster.Saved().replicas[0], Contains("spare"));
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r1"));
+  cluster.nodes["spare"].stalled = false;
+  cluster.Run(20s);
+  EXPECT_EQ(cluster.Saved().Current()->holders[0], cluster.Saved().replicas[0]);
+}
+
 TEST(Seating, AShardWhoseReplicasAreAllGoneGetsSparesAndAHolderFirst) {
   TestCluster cluster(4);
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));

@@ -1,5 +1,6 @@
 #include "shard/guarded_disk.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -33,6 +34,19 @@ TEST(GuardedDisk, RecordsCanGrowOnADiskThatSomethingElseKeepsFull) {
     EXPECT_EQ(*ReadCheckedFile(disk, "list"), content);
     EXPECT_TRUE(IsDiskFailure((*disk.Create("rows"))->Append(std::array{AsBytes(content)})));
   }
+}
+
+// Open, so this is expected to fail: journal/bugs/other-writer-takes-rollbacks-room.md.
+TEST(GuardedDisk, KnownGapRecordsCanGrowThoughSomethingElseWritesDuringASave) {
+  MemoryEnv folder;
+  GuardedDisk disk(folder);
+  ASSERT_TRUE(WriteCheckedFile(disk, "list", std::string(10'000, 'a')).ok());
+  folder.SetCapacity(folder.TotalBytes());
+  ASSERT_TRUE(StageCheckedFile(disk, "list", std::string(10'000, 'b')).ok());
+  folder.SetCapacity(folder.TotalBytes());
+  ASSERT_TRUE(CommitCheckedFile(disk, "list").ok());
+  const Status grown = WriteCheckedFile(disk, "list", std::string(15'000, 'c'));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(grown.ok()), "grown");
 }
 
 TEST(GuardedDisk, AProbeFindsAFullDiskAndItsRecovery) {

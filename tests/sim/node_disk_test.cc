@@ -1,4 +1,6 @@
 // What a node keeps and says when records are out of date, and when its disk fails.
+#include <gtest/gtest-spi.h>
+
 #include "model/read_messages.h"
 #include "shard/folder_mark.h"
 #include "sim/strange_disk.h"
@@ -529,6 +531,32 @@ TEST_F(NodeDiskTest, ANodeThatCannotReadItsRecordsHelpsToFoundNoClusterAndStaysA
   EXPECT_EQ(report_.known, before.known);
   EXPECT_EQ(report_.witness.synced, before.witness.synced);
   EXPECT_TRUE(report_.disk_failure.ok());
+}
+
+// Open, so this is expected to fail: journal/bugs/old-disk-unread-catalog-never-heals.md.
+TEST_F(NodeDiskTest, KnownGapADiskWithAnUnreadableCatalogAndOnlyUnmarkedRetiredCopiesCatchesUp) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[0]->Kill(/*power_cut=*/false);
+  RemoveFolderMark();
+  disk().FailReadsOf(kCatalogSnapshotFile, true);
+  const Uid current = Publish(ChangeKind::kReplace, CountingRows(10, 200));
+  control_.RetireOldest();
+  TellAllAndWait();
+  Restart(0);
+  TellAllAndWait();
+  const std::string row = Read(0, current);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row, "201"), kRefused);
+}
+
+// Open, so this is expected to fail: journal/bugs/damaged-row-is-served.md.
+TEST_F(NodeDiskTest, KnownGapABitThatFlipsInARequestGivesNoOtherRow) {
+  StartNodes();
+  std::string call(AsText(CallFor(Publish(ChangeKind::kReplace, CountingRows(10, 100)), {1})));
+  call[sizeof(ShardCallHeader)] ^= 2;
+  const std::string row = ShowReply(Call(0, kShardCall, Bytes::Copy(AsBytes(call))));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(row, "103"), "103");
 }
 
 TEST_F(NodeDiskTest, AnotherClustersDiskIsNotChangedWhicheverOfItsRecordsCannotBeRead) {
