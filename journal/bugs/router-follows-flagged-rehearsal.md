@@ -4,7 +4,7 @@
 
 **Cause.** The new flag makes the copy an unrelated cluster, and routers follow one that was made anew by another rule, which had no guard. A new reader never asked the leader once a node had answered.
 
-**Fix.** Both rules need a controller, a router or most nodes. A new reader that only one of its seeds answers asks the controllers too.
+**Fix.** Both rules need a controller, a router or most nodes. A new reader that only one of its seeds answers asks the controllers too. That alone left the restarted router with no cluster, since its seeds went on disagreeing. So a leader with proof now decides between seeds.
 
 **Test.** `DirectoryTest.TheLeaderIsAskedIfOnlyOneSeedAnswers`, `DirectoryAfterRestores.ARouterFollowsNoUnrelatedClusterOnOneSeedOfThree`.
 

@@ -1,6 +1,7 @@
 #include "engine/cluster_judge.h"
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "model/read_messages.h"
@@ -33,6 +34,16 @@ Result<View> FirstViews::Decide() {
   if (!std::ranges::all_of(offers, is_replaced)) std::erase_if(offers, is_replaced);
   const auto is_routers = [](const auto& offer) { return offer.second.source == Source::kRouter; };
   if (!std::ranges::all_of(offers, is_routers)) std::erase_if(offers, is_routers);
+  const auto proven = std::ranges::find_if(offers, [](const auto& offer) {
+    return offer.second.source == Source::kController && offer.second.has_lease;
+  });
+  if (proven != offers.end()) {
+    const auto differs = [cluster = proven->second.view.cluster](const auto& offer) {
+      return offer.second.view.cluster != cluster;
+    };
+    const bool has_seed = std::ranges::count_if(offers, std::not_fn(differs)) > 1;
+    if (has_seed) std::erase_if(offers, differs);
+  }
   auto newest = offers.begin();
   for (auto offer = offers.begin(); offer != offers.end(); ++offer) {
     const View& view = offer->second.view;

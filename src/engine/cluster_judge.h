@@ -24,7 +24,8 @@ class FirstViews {
   bool RestsOnOneNode() const;
   // Empties it, and gives the newest. A cluster does not count beside one that was restored from it, unless
   // it still has a leader or a node under lease. Routers may have outlived their cluster, so they count only
-  // if nobody else does. It is an error if those that count disagree.
+  // if nobody else does. It is an error if those that count disagree, unless a leader with proof sides with a
+  // seed.
   Result<View> Decide();
 
  private:

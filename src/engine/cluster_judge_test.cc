@@ -84,6 +84,17 @@ TEST(FirstViews, ButNotOverOneThatStillHasALeaderOrALease) {
   }
 }
 
+TEST(FirstViews, ALeaderWithProofDecidesBetweenSeeds) {
+  for (const bool has_proof : {false, true}) {
+    FirstViews views;
+    views.Add("leader", Source::kController, ViewOf(kOld, 1), "", has_proof);
+    views.Add("seed-1", Source::kNode, ViewOf(kOld, 1));
+    views.Add("seed-2", Source::kNode, ViewOf(kNew, 2));
+    const Result<View> view = views.Decide();
+    EXPECT_EQ(view.ok() ? view->cluster : Uid(), has_proof ? kOld : Uid());
+  }
+}
+
 TEST(FirstViews, TwoRestoresOfOneClusterDisagree) {
   FirstViews views;
   views.Add("seed-1", Source::kNode, ViewOf(kChild));

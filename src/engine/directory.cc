@@ -518,7 +518,6 @@ void Directory::DecideFirstViews() {
       return AwaitFirstViews();
     }
   }
-  sought_leaders_opinion_ = false;
   second_opinion_by_ = slow_seed_by_ = kNever;
   Result<View> view = first_views_.Decide();
   Status status = view.status();
@@ -526,6 +525,9 @@ void Directory::DecideFirstViews() {
     if (chooses_cluster_) security_.identity().SetFounding(view->cluster, view->ancestors);
     if (!RunsWithinMemory([&] { Adopt(*std::move(view)); })) status = Error(Code::kNoSpace, "out of memory");
   }
+  // A router asks the same seeds each time, so only the leader can end their disagreement.
+  sought_leaders_opinion_ = !view.ok() && in_router_ && !sought_leaders_opinion_;
+  if (sought_leaders_opinion_) AskSome(servers_.controllers, kPanelSize);
   currency_.SetWeighsFirstViews(false);
   const std::lock_guard lock(mutex_);
   if (status.ok()) ++answers_;

@@ -1,4 +1,4 @@
-"""Each of these runs looks to Sheaf like a harmless one. journal/histories-that-look-alike.md has the pairs."""
+"""Each run looks to Sheaf like a harmless one. journal/histories-that-look-alike.md has the pairs."""
 
 import signal
 

@@ -137,7 +137,9 @@ def test_a_spare_that_has_does_not_pass_it_on(live: Cluster, copy: Cluster) -> N
     time.sleep(GOSSIP_S)
     live.start(*live.names("controller"))
 
-    assert eventually(lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare_of(live)]])
+    assert eventually(
+        lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare_of(live)]]
+    )
     assert [live.metric(name, "sheaf_shard_version") for name in SEATED] == [1, 1, 1]
 
 
