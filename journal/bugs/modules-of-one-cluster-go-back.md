@@ -4,7 +4,7 @@
 
 **Cause.** Clients, and so floors, were kept by the text of a path.
 
-**Fix.** All names of one file share a client. Links are compared but not resolved, since a mounted secret is renewed by replacing one.
+**Fix.** All names of one file share a client. The first try [went wrong when a link moved](module-reads-cluster-of-moved-link.md).
 
 **Test.** `test_all_names_of_a_cluster_share_a_client_and_so_a_floor`.
 

@@ -3,6 +3,8 @@
 import contextlib
 import mmap
 import os
+import stat
+import weakref
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -27,7 +29,10 @@ class MappedFile:
 
     def __init__(self, mapped: Any, opened: _native.Input) -> None:
         self._name = Path(mapped.filename)
-        self._file = _descriptor_of(mapped) or self._name
+        self._file = self._name
+        if (own := _open_file_of(mapped)) is not None:
+            weakref.finalize(self, os.close, own).atexit = False
+            self._file = Path(f"/proc/self/fd/{own}")
         first_mapped_byte = mapped.offset - mapped.offset % mmap.ALLOCATIONGRANULARITY
         self._address_of_start = np.frombuffer(mapped._mmap, np.uint8).ctypes.data - first_mapped_byte
         self._is_sparse = False
@@ -47,8 +52,8 @@ class MappedFile:
 
     def read(self, view: Any) -> Any:
         """A copy of a slice. Touching the map would kill the process if the file had been cut short."""
-        # A copy-on-write map may have changes of its own.
-        if view.size == 0 or view.mode != "r" or not self._file.is_file():
+        # A copy-on-write map may have changes of its own, and a name may lead to another file.
+        if view.size == 0 or view.mode != "r" or self._file == self._name:
             return view
         with self._file.open("rb") as file:
             return self._read_from(file, np.asarray(view))
@@ -74,10 +79,10 @@ class MappedFile:
         return start, first + sum(each for each in reaches if each > 0) + view.itemsize
 
 
-def _descriptor_of(mapped: NDArray[Any]) -> Path | None:
-    """A path to the mapped file, whose name may lead elsewhere by now. Python's mmap keeps it open."""
+def _open_file_of(mapped: NDArray[Any]) -> int | None:
+    """A new descriptor of the mapped file, whose name may lead elsewhere. Python's mmap keeps it open."""
     address = mapped.ctypes.data
-    found: dict[bool, Path] = {}
+    found: dict[bool, int] = {}
     with contextlib.suppress(OSError):
         for line in Path("/proc/self/maps").read_bytes().splitlines():
             span, _, _, device, inode, *_ = line.split()
@@ -87,7 +92,12 @@ def _descriptor_of(mapped: NDArray[Any]) -> Path | None:
             device_number = os.makedev(*(int(each, 16) for each in device.split(b":")))
             for descriptor in Path("/proc/self/fd").iterdir():
                 with contextlib.suppress(OSError):
-                    if (info := descriptor.stat()).st_ino == int(inode) and descriptor.is_file():
-                        found[info.st_dev == device_number] = descriptor
+                    # Its owner may close it at any time, and the number then goes to another file.
+                    info = os.fstat(own := os.open(descriptor, os.O_PATH))
+                    is_it = info.st_ino == int(inode) and stat.S_ISREG(info.st_mode)
+                    if not is_it or found.setdefault(info.st_dev == device_number, own) != own:
+                        os.close(own)
     # On Btrfs and overlayfs the two numbers for the device differ.
-    return found.get(True) or found.get(False)
+    if len(found) > 1:
+        os.close(found.pop(False))
+    return next(iter(found.values()), None)

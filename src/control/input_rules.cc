@@ -106,6 +106,7 @@ std::vector<std::string_view> UntouchedTables(const Catalog& catalog, const Begi
 }  // namespace
 
 Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor) {
+  const std::vector<std::string_view> untouched = UntouchedTables(catalog, request);
   std::vector<std::string_view> added;
   for (const TableChange& change : request.tables) {
     if (change.change == ChangeKind::kDrop) continue;
@@ -118,6 +119,7 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::strin
       SHEAF_TRY(CheckServedTable(catalog, request, change, *earlier));
     } else if (!request.allow_similar_names) {
       added.push_back(change.name);
+      if (change.numbered && change.files) SHEAF_TRY(CheckNoneIsNamedAfterTensor(change.name, untouched));
     }
     if (!earlier) continue;
     if (change.shape && !request.allow_reshape) SHEAF_TRY(CheckStaysPacked(*earlier, *change.shape));
@@ -125,7 +127,7 @@ Status CheckIntent(const Catalog& catalog, const BeginDraft& request, std::strin
       SHEAF_TRY(CheckNumbering(*earlier, change.change, request.allow_numbering));
   }
   SHEAF_TRY(CheckFiles(catalog, request, predecessor));
-  return added.empty() ? Status() : CheckNewNames(added, UntouchedTables(catalog, request));
+  return added.empty() ? Status() : CheckNewNames(added, untouched);
 }
 
 DraftTerms TermsOf(const BeginDraft& request) {

@@ -66,6 +66,16 @@ Status CheckNoneIsSplit(std::span<const std::string_view> added,
 
 }  // namespace
 
+Status CheckNoneIsNamedAfterTensor(std::string_view added, std::span<const std::string_view> untouched) {
+  for (const std::string_view old : {"weight", "vectors", "_packed_params._packed_weight"}) {
+    if (!std::ranges::binary_search(untouched, old)) continue;
+    return Error(Code::kInvalidArgument, "the new table ", added, " may be ", old,
+                 " under its file's name, and ", old, " would go on serving its old rows: give --table ", old,
+                 ", or drop it, or pass --allow-similar-names");
+  }
+  return {};
+}
+
 Status CheckNewNames(std::span<const std::string_view> added, std::span<const std::string_view> untouched) {
   SHEAF_TRY(CheckNoneIsSplit(added, untouched));
   std::map<std::string, size_t> numbers;

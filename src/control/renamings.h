@@ -13,4 +13,8 @@ namespace sheaf {
 // names that are too many and too much alike to compare quickly.
 Status CheckNewNames(std::span<const std::string_view> added, std::span<const std::string_view> untouched);
 
+// For a new table that came from files without IDs. Such a file names its table, unless the caller chooses
+// its tensor, so this fails if a name in `untouched`, which is sorted, is that of a bare tensor.
+Status CheckNoneIsNamedAfterTensor(std::string_view added, std::span<const std::string_view> untouched);
+
 }  // namespace sheaf

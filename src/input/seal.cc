@@ -51,7 +51,7 @@ class Sealer {
     for (size_t i = 0; i < files_.size(); ++i) list_.files[files_[i].lexically_relative(top_)] = sealed[i];
     if (!as_is_) SHEAF_TRY(CompareWithEarlierList());
     SHEAF_TRY(WriteSums(top_, list_));
-    return Sealed{.files = files_.size(), .bytes = bytes};
+    return Sealed{.files = list_.files.size(), .bytes = bytes};
   }
 
  private:
@@ -61,29 +61,47 @@ class Sealer {
     sync_file_range(opened.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
 
+  static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
+
+  bool HasDataBelow(const fs::path& folder) const {
+    const std::string prefix = top_ / folder / "";
+    return std::ranges::any_of(watch_.files(),
+                               [&](const fs::path& file) { return file.native().starts_with(prefix); });
+  }
+
   // The list that is about to be replaced is the only evidence of what this save did not write.
   Status CompareWithEarlierList() {
     const Result<SumsFile> earlier = ReadSumsFile(top_);
     const Result<int64_t> listed_ns = StorageOf(top_).ModifiedNs(top_ / kSumsFile);
     if (!earlier.ok() || !listed_ns.ok()) return {};
-    bool has_news = false;
+    std::optional<int64_t> first_news_ns;
     bool is_next_save = false;  // Rewriting only what was kept completes the same one.
     for (const fs::path& file : watch_.files()) {
       const auto before = earlier->files.find(file.lexically_relative(top_));
       const bool is_new = before == earlier->files.end();
       const bool differs = !is_new && before->second.digest != list_.files.at(before->first).digest;
-      has_news |= is_new || differs;
+      const int64_t written_ns = ModifiedNs(list_.files.at(file.lexically_relative(top_)));
+      if (is_new || differs) first_news_ns = std::min(first_news_ns.value_or(written_ns), written_ns);
       is_next_save |= differs && !before->second.kept;
     }
+    // A job that writes its marker after its seal has yet to renew it.
+    std::erase_if(list_.files, [&](const auto& file) {
+      const auto before = earlier->files.find(file.first);
+      const int64_t marked_ns = ModifiedNs(file.second);
+      return earlier->is_seal && SaysFinished(file.first) &&
+             HasDataBelow(fs::path(file.first).parent_path()) &&
+             (!first_news_ns || marked_ns < *first_news_ns) &&
+             (before == earlier->files.end() || ModifiedNs(before->second) != marked_ns);
+    });
     for (const auto& [name, before] : earlier->files) {
       if (const auto now = list_.files.find(name); now != list_.files.end()) {
-        const int64_t modified_ns = now->second.times.value_or(FileStamp()).modified_ns;
+        const int64_t modified_ns = ModifiedNs(now->second);
         const bool is_untouched =
             before.times ? modified_ns == before.times->modified_ns : modified_ns <= *listed_ns;
         now->second.kept =
             (is_next_save || before.kept) && is_untouched && now->second.digest == before.digest;
       } else if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {});
-                 !lost.ok() && !has_news) {
+                 !lost.ok() && !first_news_ns) {
         return Error(lost.code(), lost.message(), ". If it was removed on purpose, seal with --as-is");
       }
     }

@@ -174,6 +174,7 @@ TEST_F(SealTest, KeepsWhatTheTimesShowedThroughACopy) {
   ASSERT_EQ(Seal(), "");
   LoseTimes();
   EXPECT_THAT(Scan(), HasSubstr("long before other files"));
+  fs::remove(Path("SHA256SUMS"));
   out_.Put("_SUCCESS", "");
   MakeOld("_SUCCESS");
   ASSERT_EQ(Seal(), "");

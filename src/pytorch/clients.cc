@@ -32,8 +32,8 @@ struct ClientRegistry {
   std::mutex mutex;                            // guards the rest, and is never held while waiting
   std::map<std::string, std::string> bound;    // by source
   std::map<std::string, std::string> adopted;  // for other sources, the $SHEAF_CLUSTER that first served each
-  std::map<std::string, std::string> files;    // for each such text, one name of its configuration file
-  std::map<ClusterAndModel, sheaf_error> dropped;  // what their closed clients would go on saying
+  std::map<ClusterAndModel, ClusterAndModel> keys;  // for each such text and model, its client's
+  std::map<ClusterAndModel, sheaf_error> dropped;   // what their closed clients would go on saying
   Clients* clients = new Clients;
 };
 
@@ -45,6 +45,8 @@ ClientRegistry& registry = *new ClientRegistry;
     pthread_atfork([] { registry.mutex.lock(); }, [] { registry.mutex.unlock(); },
                    [] {
                      registry.clients = new Clients;
+                     registry.keys.clear();
+                     registry.dropped.clear();
                      registry.mutex.unlock();
                    });
 
@@ -59,17 +61,14 @@ std::string ClusterOf(const std::string& source) {
   return cluster;
 }
 
-// Needs the mutex. Links are compared but not resolved, since files are renewed by replacing one.
-std::string FileOf(const std::string& cluster) {
-  if (const auto known = registry.files.find(cluster); known != registry.files.end()) return known->second;
-  std::error_code ignored;
-  fs::path file = fs::absolute(cluster);
-  if (fs::is_directory(file, ignored)) file /= "client.toml";
-  if (!fs::exists(file, ignored)) return cluster;
-  for (const auto& [text, other] : registry.files) {
-    if (fs::equivalent(file, other, ignored)) file = other;
-  }
-  return registry.files[cluster] = file;
+// Needs the mutex. A name stays with the file that it led to when its client was found.
+ClusterAndModel KeyOf(const ClusterAndModel& name) {
+  if (const auto known = registry.keys.find(name); known != registry.keys.end()) return known->second;
+  std::error_code error;
+  fs::path file = name.first;
+  if (fs::is_directory(file, error)) file /= "client.toml";
+  file = fs::canonical(file, error);
+  return error ? name : ClusterAndModel(file, name.second);
 }
 
 // A ranker that moves to a new model each day must not keep the threads and connections of the old ones.
@@ -94,9 +93,9 @@ void CloseClientsOfDroppedModels() {
   }
 }
 
-std::shared_ptr<sheaf_client> Connect(const ClusterAndModel& key) {
+std::shared_ptr<sheaf_client> Connect(const ClusterAndModel& name) {
   CloseClientsOfDroppedModels();
-  const sheaf_options options{.cluster = key.first.c_str(), .model = key.second.c_str()};
+  const sheaf_options options{.cluster = name.first.c_str(), .model = name.second.c_str()};
   sheaf_client* client = nullptr;
   sheaf_error error;
   ThrowIfFailed(sheaf_connect(&options, &client, &error), error);
@@ -114,12 +113,13 @@ std::shared_ptr<sheaf_client> ClientOf(const std::string& source, const std::str
   std::shared_ptr<const Connecting> connecting;  // It may close the client, so it outlasts the lock.
   std::unique_lock lock(registry.mutex);
   const std::string cluster = ClusterOf(source);
-  const ClusterAndModel key(FileOf(cluster), model);
+  const ClusterAndModel name(cluster, model);
+  const ClusterAndModel key = KeyOf(name);
   if (const auto gone = registry.dropped.find(key); gone != registry.dropped.end())
     ThrowIfFailed(SHEAF_NOT_FOUND, gone->second);
   Entry& entry = (*registry.clients)[key];
   if (!entry.client)
-    entry.client = std::make_shared<const Connecting>(std::async(std::launch::deferred, Connect, key));
+    entry.client = std::make_shared<const Connecting>(std::async(std::launch::deferred, Connect, name));
   entry.is_used = true;
   connecting = entry.client;
   if (!entry.is_connected) {
@@ -136,6 +136,7 @@ std::shared_ptr<sheaf_client> ClientOf(const std::string& source, const std::str
     }
     if (own != registry.clients->end()) own->second.is_connected = true;
   }
+  registry.keys.try_emplace(name, key);
   if (!source.empty()) registry.adopted.try_emplace(source, cluster);
   return connecting->get();
 }
@@ -145,7 +146,7 @@ void Disconnect() {
   const std::lock_guard lock(registry.mutex);
   closing.swap(*registry.clients);
   registry.adopted.clear();
-  registry.files.clear();
+  registry.keys.clear();
   registry.dropped.clear();
 }
 

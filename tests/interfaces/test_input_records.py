@@ -3,6 +3,7 @@
 Each loss here leaves a folder that looks sound by itself.
 """
 
+import fcntl
 import itertools
 import json
 import os
@@ -576,3 +577,32 @@ def test_a_tables_own_folder_can_be_renamed(models: Models, tmp_path: Path) -> N
     assert models.files(write(tmp_path, "t") / "t", tables=["ad=t"])
     with pytest.raises(sheaf.InvalidArgumentError, match="no table 'typo'"):
         models.files(tmp_path / "t", tables=["ad=typo"])
+
+
+def test_a_map_is_not_read_through_a_descriptor_that_was_reused(models: Models, tmp_path: Path) -> None:
+    for name, value in ("t", 1), ("other", 2):
+        np.save(tmp_path / name, vectors(value))
+    draft = sheaf.Draft(models.cluster, {"t": sheaf.Replace(4, "float32")}, model=models.old)
+    mapped = np.load(tmp_path / "t.npy", mmap_mode="r")
+    with draft.part() as part, (tmp_path / "t.npy").open() as same, (tmp_path / "other.npy").open() as other:
+        highest = fcntl.fcntl(same, fcntl.F_DUPFD, 900)
+        part.write("t", ids(0)[:5], mapped[:5])
+        for reused in same.fileno(), highest:
+            os.dup2(other.fileno(), reused)
+        part.write("t", ids(0)[5:], mapped[5:])
+        os.close(highest)
+    draft.commit()
+    sheaf.verify(models.cluster, {"t": (ids(0), vectors(1))}, model=models.old)
+
+
+def test_a_job_may_write_its_marker_after_its_seal(models: Models, tmp_path: Path) -> None:
+    finished(sealed(write(tmp_path, "t")))
+    os.utime(tmp_path / "_SUCCESS", (1000, 1000))
+    assert models.files(finished(sealed(sealed(write(tmp_path, "t", first=1)))))
+
+
+def test_a_table_that_was_named_after_its_tensor_is_not_left_stale(models: Models, tmp_path: Path) -> None:
+    save_file({"weight": vectors(0)}, tmp_path / "model.safetensors")
+    models.files(tmp_path, tables=["weight"])
+    with pytest.raises(sheaf.InvalidArgumentError, match="would go on serving its old rows"):
+        models.files(tmp_path)

@@ -382,6 +382,19 @@ def test_all_names_of_a_cluster_share_a_client_and_so_a_floor(
     assert set(os.listdir("/proc/self/task")) <= threads
 
 
+def test_a_link_that_has_moved_does_not_lend_its_client(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    publish(cluster, table)
+    sheaf.torch.disconnect()
+    (link := tmp_path / "link").symlink_to(cluster.folder)
+    Embeddings(link, features(table), deadline_ms=DEADLINE_MS)(*BATCH)
+    (tmp_path / "client.toml").write_text("no cluster")
+    link.unlink()
+    link.symlink_to(tmp_path)
+    with pytest.raises(RuntimeError, match="invalid_argument"):
+        Embeddings(tmp_path, features(table), deadline_ms=DEADLINE_MS)(*BATCH)
+    sheaf.torch.disconnect()
+
+
 def test_the_clients_of_dropped_models_are_closed(cluster: Cluster, table: str) -> None:
     modules, threads = [], []
     for day in range(12):
