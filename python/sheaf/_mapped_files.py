@@ -31,7 +31,7 @@ class MappedFile:
         self._name = Path(mapped.filename)
         self._file = self._name
         if (own := _open_file_of(mapped)) is not None:
-            weakref.finalize(self, os.close, own).atexit = False
+            weakref.finalize(self, os.close, own).atexit = False  # type: ignore[misc]
             self._file = Path(f"/proc/self/fd/{own}")
         first_mapped_byte = mapped.offset - mapped.offset % mmap.ALLOCATIONGRANULARITY
         self._address_of_start = np.frombuffer(mapped._mmap, np.uint8).ctypes.data - first_mapped_byte
