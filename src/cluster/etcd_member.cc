@@ -170,9 +170,15 @@ EtcdStart ChooseEtcdStart(const LocalCluster& cluster, const LocalProcess& membe
 
 Result<Arguments> PrepareEtcdMember(const LocalCluster& cluster, const LocalProcess& member) {
   for (bool first = true;; first = false) {
+    // It must not rejoin the new cluster, and so leave its invitation for a later start to find.
+    const bool awaits_invitation = std::ranges::any_of(
+        cluster.WithRole(ProcessRole::kEtcd),
+        [&](const LocalProcess& other) { return ChooseEtcdStart(cluster, other) == EtcdStart::kStartOver; });
     SHEAF_ASSIGN(const std::optional<Arguments> start, StartWithoutPeers(cluster, member));
     if (start) return CommandLine(cluster, member, *start);
-    const Result<Arguments> rejoin = Rejoin(cluster, member);
+    const Result<Arguments> rejoin =
+        awaits_invitation ? Error(Code::kUnavailable, "the last with data has yet to start over")
+                          : Rejoin(cluster, member);
     if (rejoin.ok()) return CommandLine(cluster, member, *rejoin);
     if (first)
       LogWarning("this member has no data, and waits for the others to let it in: ", rejoin.status());
