@@ -396,7 +396,8 @@ Status AdviseOnRoom(const Catalog& catalog, const DraftRecord& draft, const Stat
   std::string message = refusal.message() + DescribeOccupants(catalog, draft.model);
   if (AddsShards(catalog, draft))
     message +=
-        "; with more shards, or spares in more zones, new nodes could hold the full ones' shares meanwhile";
+        "; with more shards or spares, in several zones, new nodes could hold the full ones' shares "
+        "meanwhile";
   if (draft.plan.lanes == 1) return {refusal.code(), message};
   return Error(
       refusal.code(), message, "; the plan has ", draft.plan.lanes, " lanes, and wide tables on ",

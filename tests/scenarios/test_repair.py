@@ -46,10 +46,10 @@ def test_a_repair_ends_while_deltas_retire_its_version(unstarted: Cluster) -> No
 
 
 @pytest.mark.parametrize("repairer", ["replica", "stand-in"])
-def test_a_delta_does_not_wait_for_a_long_repair(unstarted: Cluster, repairer: str) -> None:
+def test_deltas_wait_for_one_repair_and_start_no_other(unstarted: Cluster, repairer: str) -> None:
     cluster = unstarted
     cluster.up("--shards", 2, "--routers", 1)
-    cluster.configure({"shard": "repair_bytes_per_s = 1024"})  # It would need an hour.
+    cluster.configure({"shard": "repair_bytes_per_s = 400_000"})  # It needs about ten seconds.
     table = new_rows(range(ROWS), ROW_BYTES)
     cluster.publish({"t": table})
     cluster.kill("shard-0-0")
@@ -64,6 +64,7 @@ def test_a_delta_does_not_wait_for_a_long_repair(unstarted: Cluster, repairer: s
         delta = new_rows(range(DELTA_ROWS), ROW_BYTES)
         version = cluster.publish({"t": delta}, "--delta")
         table |= delta
+        assert cluster.ask("versions").json()[-1]["fewest_copies"] == 3
 
     # Waiting in vain would have ended in a search for further nodes.
     logs = "".join(log.read_text() for log in (cluster.path / "logs").glob("controller*.log"))
