@@ -16,7 +16,7 @@ publish gave up after 30 s, which at the default rate is any shard over 6.3 GB. 
 | Always wait for every replica that is being repaired | Not built. A drain would stop deltas for its whole length, beside three whole copies. |
 | **Wait while a count of progress rises** | Chosen. It needs no stored state, and with no leader there are no deltas. |
 
-The leader times stalls by node and shard, not by draft, so a stuck replica holds up one delta and not each. The clock runs only while some other holder has the copy, and only while
+The leader times stalls by node, shard and model, not by draft, so a stuck replica holds up one delta and not each. The clock runs only while some other holder has the copy, and only while
 the leader has proof. A stand-in that refuses or stalls is taken off the list, which removed the bound of 16 refusals. After three have stalled, the sources are the likelier fault, and the search ends.
 
 Beside three copies a publish waits only for a replica that says it has been outrun: its transfer ended on a version that was no longer current. So a drain's first, long round costs no delta anything.
@@ -27,6 +27,7 @@ The wait comes before the candidate has its number, since that holds up every mo
 but a node counts by model, so one model's repair would have hidden behind another's count.
 A later reading found three more holes, each then shown by a test. A live node that never mentioned its copy never stalled, and nor did one that its repair kept killing: each would have held every publish for an hour.
 And stand-ins that stalled on a published version stayed listed, one more every 30 s.
+On real processes, a replica whose long repair had just ended passed for one that lags, and a copy was parked in the moment of its seal.
 
 **Cost.** With a replica away and no third holder of the base, the next delta waits for one repair, and so does a rebuild behind it. A node of the previous release counts no progress, so it gets 30 s.
 

@@ -7,6 +7,7 @@
 #include "control/holders.h"
 #include "control/hosts.h"
 #include "control/seating.h"
+#include "planner/sizing.h"
 
 namespace sheaf {
 namespace {
@@ -54,6 +55,25 @@ uint32_t CountTowardsQuorum(const Term& term, const DraftRecord& draft, uint32_t
   return static_cast<uint32_t>(counted.size());
 }
 
+// A node of the previous release says that it is at work, but counts no progress. It is awaited only as long
+// as one that has stalled. But it stays a holder, since any other would have to start from nothing.
+bool WorksUncounted(const CopyReport* copy) {
+  return copy != nullptr && !copy->progress &&
+         (copy->state == CopyState::kWorking || (copy->state == CopyState::kLacking && !copy->error.ok()));
+}
+
+// Then a stand-in may well have the candidate sooner.
+bool LacksAMuchLargerModel(const Term& term, const std::string& name, const Manifest& candidate,
+                           uint32_t shard) {
+  const uint64_t bytes = ShardMemory(candidate.plan, candidate.tables, shard);
+  return std::ranges::any_of(term.catalog.CurrentVersions(), [&](const VersionRecord* version) {
+    const Manifest& other = version->manifest;
+    return other.model != candidate.model && shard < other.plan.shards &&
+           Lists(version->holders[shard], name) && !term.fleet.Holds(name, other.identity, shard) &&
+           ShardMemory(other.plan, other.tables, shard) > 2 * bytes;
+  });
+}
+
 bool MayAwaitRepair(const DraftRecord& draft) {
   return draft.kind != DraftKind::kRollback && draft.candidate->shard_checksums.empty();
 }
@@ -70,8 +90,8 @@ struct DurabilityWatch::Tally {
   uint32_t held = 0;
   uint32_t lagging = 0;    // replicas that should have it in a moment
   uint32_t parking = 0;    // the same of the others
-  uint32_t repairing = 0;  // will have it once a long repair has ended
-  uint32_t advancing = 0;  // of those three kinds, the ones that have neither stalled nor a sick disk
+  uint32_t repairing = 0;  // in a long repair, which no stand-in would beat
+  uint32_t advancing = 0;  // pending, and have neither stalled nor a sick disk
   bool has_outrun_replica = false;
 
   Status error;                      // one holder's
@@ -79,8 +99,9 @@ struct DurabilityWatch::Tally {
 };
 
 // A seal may make no progress that can be counted, so it gets a multiple of what the first two took.
-bool DurabilityWatch::HasStalled(const Term& term, const std::string& name, uint32_t shard) const {
-  return term.headway.StalledFor(name, shard) >
+bool DurabilityWatch::HasStalled(const Term& term, const DraftRecord& draft, const std::string& name,
+                                 uint32_t shard) const {
+  return term.headway.StalledFor(name, shard, draft.model) >
          std::max(kLongestStall, 4 * (quorum_at_.value_or(term.now()) - started_));
 }
 
@@ -94,7 +115,7 @@ void DurabilityWatch::UnlistFailedStandIns(Term& term, DraftRecord& draft, uint3
       return false;
     if (IsRefusal(copy->error)) {
       term.headway.NoteRefusal(name, shard);
-    } else if (HasStalled(term, name, shard)) {
+    } else if (HasStalled(term, draft, name, shard) && !WorksUncounted(copy)) {
       term.headway.NoteSetback(name, term.fleet);
       ++stalls_[shard];
     } else {
@@ -142,9 +163,16 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
       possible.push_back(name);
       if (copy != nullptr) under_way.push_back(name);
     }
-    if (HasStalled(term, name, shard) || (sick && !own)) continue;
-    const bool repairing = !sick && state != CopyState::kFailed && copy != nullptr && !copy->error.ok();
-    ++(repairing ? tally.repairing : own ? tally.lagging : tally.parking);
+    if (sick && !own) continue;
+    if (HasStalled(term, draft, name, shard)) {
+      if (!sick && WorksUncounted(copy)) ++tally.repairing;
+      continue;
+    }
+    if (sick || state == CopyState::kFailed || copy == nullptr || copy->error.ok()) {
+      ++(own ? tally.lagging : tally.parking);
+    } else if (!LacksAMuchLargerModel(term, name, candidate.manifest, shard)) {
+      ++tally.repairing;
+    }
     if (sick) continue;
     ++tally.advancing;
     tally.has_outrun_replica |= own && copy != nullptr && copy->is_outrun;
@@ -236,9 +264,9 @@ bool DurabilityWatch::SecureThirdCopy(const Term& term, DraftRecord& draft, uint
   std::optional<std::string> stand_in;
   if (const uint32_t soon = tally.held + lagging + tally.parking; soon < wanted) {
     stand_in = FindHeir(term, draft, shard, room);
-    // Any other would need the whole shard too.
-    if (!stand_in && soon + tally.repairing < wanted)
-      stand_in = FindStandIn(term, *draft.candidate, shard, room, stand_ins);
+    // Any other would need the whole shard too. The pause in the search gives a repaired holder time to seal.
+    if (soon + tally.repairing >= wanted) sought_in_vain_[shard] = term.now();
+    if (!stand_in) stand_in = FindStandIn(term, *draft.candidate, shard, room, stand_ins);
   }
   if (stand_in) {
     term.Log("parking a copy of shard ", shard, " on ", *stand_in);

@@ -40,7 +40,7 @@ class DurabilityWatch {
   struct Tally;
 
   void DiscountGap(Time now);
-  bool HasStalled(const Term& term, const std::string& name, uint32_t shard) const;
+  bool HasStalled(const Term& term, const DraftRecord& draft, const std::string& name, uint32_t shard) const;
   void UnlistFailedStandIns(Term& term, DraftRecord& draft, uint32_t shard);
   Result<Tally> CountCopies(const Term& term, const DraftRecord& draft, uint32_t shard) const;
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);

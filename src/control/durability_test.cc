@@ -309,5 +309,51 @@ TEST(Durability, KnownGapADeltaSucceedsOnceItsSecondReplicaHasBeenRepaired) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(succeeded), "succeeded");
 }
 
+TEST(Durability, AStandInThatCountsNoProgressIsLeftToFinishAndNoOtherIsAsked) {
+  Cluster cluster;
+  cluster.AddSlowSpare("a-old").counts_progress = false;
+  cluster.AddNode("b-free");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::ElementsAre("s0r0", "s0r1", "s0r2", "a-old"));
+}
+
+// A replica is fetching a large model, and lacks the small default one too.
+struct TwoModels : Cluster {
+  TwoModels() {
+    BeginDraft large = Replace("large");
+    large.model = "large";
+    rows_in_next_table = 1'000'000;
+    EXPECT_THAT(Publish(large), IsVersion(3));
+    rows_in_next_table = 100;
+    AddSlowSpare("s0r2").advances = true;
+  }
+};
+
+TEST(Durability, ASmallModelParksItsCopyRatherThanWaitForALargeOnesRepair) {
+  TwoModels cluster;
+  cluster.AddNode("spare");
+  cluster.CommitFor(Cluster::Delta(), 10s);
+  EXPECT_THAT(cluster.Retained(), Contains(4));
+}
+
+TEST(Durability, OneModelsProgressHidesNoStallOfAnother) {
+  TwoModels cluster;
+  cluster.nodes["s0r2"].advances_only = cluster.Saved().FindVersion(3)->manifest.identity;
+  cluster.CommitFor(Cluster::Delta(), 40s);
+  EXPECT_THAT(cluster.Retained(), Contains(4));
+}
+
+TEST(Durability, ADeltaThatARollbackHasDoomedWaitsNoLonger) {
+  Cluster cluster;
+  cluster.AddSlowSpare("s0r2").advances = true;
+  const DraftRef draft =
+      cluster.CommitFor({.key = "doomed", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}, 5s);
+  ASSERT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
+  EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kConflict, "version 3"));
+}
+
 }  // namespace
 }  // namespace sheaf

@@ -1,8 +1,6 @@
 #include "control/headway.h"
 
 #include <algorithm>
-#include <set>
-#include <tuple>
 
 namespace sheaf {
 namespace {
@@ -24,8 +22,7 @@ bool IsRefusal(const Status& error) {
 void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
   const Duration elapsed =
       std::min(fleet.now() - std::exchange(reviewed_at_, fleet.now()), kLongestReviewGap);
-  std::map<NodeAndShard, Repair> repairs;
-  std::set<std::tuple<std::string_view, uint32_t, std::string_view>> counted;  // A node counts by model.
+  decltype(repairs_) repairs;
   const auto add = [&](const VersionRecord& version) {
     const Uid& identity = version.manifest.identity;
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
@@ -37,10 +34,9 @@ void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
             std::ranges::none_of(version.holders[shard], holds)) {
           continue;
         }
-        Repair& repair = repairs[{name, shard}];
+        Repair& repair = repairs[{{name, shard}, version.manifest.model}];
         repair.incarnation = fleet.nodes().at(name).incarnation;
-        if (copy != nullptr && copy->progress && counted.emplace(name, shard, version.manifest.model).second)
-          repair.progress = repair.progress.value_or(0) + *copy->progress;
+        if (copy != nullptr && copy->progress) repair.progress = copy->progress;
       }
     }
   };
@@ -66,14 +62,20 @@ void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
   });
 }
 
-Duration Headway::StalledFor(const std::string& name, uint32_t shard) const {
-  const auto repair = repairs_.find({name, shard});
+Duration Headway::StalledFor(const std::string& name, uint32_t shard, const std::string& model) const {
+  const auto repair = repairs_.find({{name, shard}, model});
   return repair == repairs_.end() ? Duration() : repair->second.stalled_for;
 }
 
 Duration Headway::SurelyStalledFor(const std::string& name, uint32_t shard) const {
-  const auto repair = repairs_.find({name, shard});
-  return repair == repairs_.end() || !repair->second.progress ? Duration() : repair->second.stalled_for;
+  const NodeAndShard key(name, shard);
+  std::optional<Duration> least;
+  for (auto each = repairs_.lower_bound({key, ""}); each != repairs_.end() && each->first.first == key;
+       ++each) {
+    const Repair& repair = each->second;
+    least = std::min(least.value_or(Duration::max()), repair.progress ? repair.stalled_for : Duration());
+  }
+  return least.value_or(Duration());
 }
 
 void Headway::NoteSetback(const std::string& name, const Fleet& fleet) {

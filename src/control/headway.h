@@ -23,9 +23,10 @@ class Headway {
   // Call it several times a second while the leader has proof. Other time counts against nobody.
   void Review(const Catalog& catalog, const Fleet& fleet);
 
-  // For how long a live node has lacked a copy of the shard that another holder has, with no progress.
-  Duration StalledFor(const std::string& name, uint32_t shard) const;
-  // The same, but zero for a node that does not count its progress, and so may well be advancing.
+  // For how long a live node has lacked a copy of the model's shard that another holder has, and shown no
+  // progress. One that does not count its progress may well be advancing.
+  Duration StalledFor(const std::string& name, uint32_t shard, const std::string& model) const;
+  // The least over all models, and zero for such a node.
   Duration SurelyStalledFor(const std::string& name, uint32_t shard) const;
 
   // A live node has lost a duty for its disk, or for a stall. With no duty it will look sound again.
@@ -57,7 +58,7 @@ class Headway {
   };
 
   Time reviewed_at_;
-  std::map<NodeAndShard, Repair> repairs_;
+  std::map<std::pair<NodeAndShard, std::string>, Repair> repairs_;  // by model too
   std::map<std::string, Setback> setbacks_;
   std::map<NodeAndShard, Time> refusals_;
 };

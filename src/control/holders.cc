@@ -24,12 +24,12 @@ bool LastHeld(const Term& term, const std::string& name, const VersionRecord& ve
 
 bool HasOrIsGetting(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard) {
   const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
-  if (copy == nullptr) {  // It may be loading its disk.
-    return term.fleet.IsExpected(name) &&
-           term.headway.StalledFor(name, shard) <= std::max(term.options.replace_after, kLongestStall);
-  }
-  return copy->state == CopyState::kHeld || (!IsRefusal(copy->error) && !HasSickDisk(term, name) &&
-                                             term.headway.StalledFor(name, shard) <= kLongestStall);
+  if (copy != nullptr && copy->state == CopyState::kHeld) return true;
+  const Duration stalled_for = term.headway.StalledFor(name, shard, version.manifest.model);
+  if (copy == nullptr)  // It may be loading its disk.
+    return term.fleet.IsExpected(name) && stalled_for <= std::max(term.options.replace_after, kLongestStall);
+  return !IsRefusal(copy->error) && !HasSickDisk(term, name) &&
+         (!copy->progress || stalled_for <= kLongestStall);
 }
 
 std::vector<std::pair<const VersionRecord*, uint32_t>> OwedToSuccessor(const Term& term,

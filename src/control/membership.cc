@@ -179,7 +179,8 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
       const bool may_give_up =
           copy != nullptr && copy->state != CopyState::kHeld && CountHeld(term, version, shard) > 0;
       const bool refused = may_give_up && IsRefusal(copy->error);
-      const bool stalled = may_give_up && term.headway.SurelyStalledFor(name, shard) > kLongestStall;
+      const bool stalled = may_give_up && copy->progress &&
+                           term.headway.StalledFor(name, shard, version.manifest.model) > kLongestStall;
       if (refused) term.headway.NoteRefusal(name, shard);
       if (stalled) term.headway.NoteSetback(name, term.fleet);
       const bool gives_up = (refused || stalled) && !AwaitsSuccessor(term, version, shard, name);

@@ -380,7 +380,8 @@ Status Publication::AdvanceCandidate(DraftRecord& draft) {
   VersionRecord& candidate = *draft.candidate;
   if (!progress.watch) progress.watch.emplace(term_.now());
   SHEAF_ASSIGN(const bool durable, progress.watch->Check(term_, draft));
-  if (!durable) return {};
+  // One that can no longer be published need not wait for a repair to hear so.
+  if (!durable) return candidate.shard_checksums.empty() ? Compose(term_.catalog, draft).status() : Status();
   if (candidate.shard_checksums.empty()) return Propose(draft);
   // The number is taken in an earlier save than it is published in. Otherwise a publish that was half saved
   // could come back after an accepted loss, with a number that a lost history had given to other rows.

@@ -256,8 +256,9 @@ void TestCluster::StepNode(FakeNode& node) {
   }
   for (const DraftRecord& draft : node.known.drafts) WorkOnDraft(node, draft, report);
   for (CopyReport& copy : report.copies) {
-    if (copy.state == CopyState::kHeld) continue;
-    copy.progress = node.advances ? now.time_since_epoch() / 1s : node.copies_made;
+    if (copy.state == CopyState::kHeld || !node.counts_progress) continue;
+    const bool advances = node.advances && node.advances_only.value_or(copy.identity) == copy.identity;
+    copy.progress = advances ? now.time_since_epoch() / 1s : node.copies_made;
     copy.is_outrun = node.is_outrun;
   }
   const Bytes previous = std::exchange(node.last_report, Encode(report));

@@ -26,6 +26,7 @@ struct FakeNode {
   bool repairing = false;      // while stalled, it says that a long repair is the cause
   bool advances = false;       // while stalled, its count of progress rises all the same
   bool is_outrun = false;
+  bool counts_progress = true;
   bool deletes = true;  // otherwise it keeps, and reports, the copies that it is released from
   bool syncs_witness = true;
   bool sends_catalogs = true;
@@ -43,6 +44,7 @@ struct FakeNode {
   LeasedVersions leased;
   Duration disk_failing_for{};
   std::map<Uid, std::optional<Duration>> short_of_memory_for;  // by version
+  std::optional<Uid> advances_only;                            // limits `advances` to this version
   std::set<Uid> lost;                                          // versions that it lacks, and cannot fetch
   uint64_t checksum_error = 0;                                 // added to each digest that it reports
 
