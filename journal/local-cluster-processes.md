@@ -39,7 +39,7 @@ forks the whole batch and exits. This was chosen by reasoning; the direct fork w
 A Raft member that has forgotten its votes must not return under its old identity, and `start` has to succeed even when
 the other members are down. The launcher's child therefore holds the lock and waits until a quorum can replace the
 member, and only then becomes etcd, under the same pid. With two members erased no quorum can return, so the survivor is
-erased too, since [`--force-new-cluster` let the members diverge](bugs/erased-etcd-members-diverge.md). That is safe only because the controllers compare the catalog
+restarted with `--force-new-cluster`. It may be behind, which is safe only because the controllers compare the catalog
 with the shard nodes' before they write.
 
 Two erased members first rejoined side by side. We reasoned that Raft would order them, since after the first is added the

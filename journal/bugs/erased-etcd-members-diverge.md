@@ -4,9 +4,12 @@
 
 **Cause.** The survivor was killed, and started with `--force-new-cluster`. It is inferred, not traced, that this drops log entries which its own store has applied, and the others then replay the shorter log.
 
-**Fix.** The survivor is erased too, and the three found an empty etcd. The nodes have the catalog.
+**Open.** Erasing all three folders avoids it.
 
-With the first form of this fix, `cluster up` failed once in the tester's 30 rounds. By the code, an erased member that was already asking to rejoin could get into the new cluster that way,
-and leave its invitation for the next round. It now waits for the invitation.
+| Option | Verdict |
+|---|---|
+| Erase the survivor too, and found an empty etcd | Built, and undone. `EtcdTest.ErasedMembersRejoinAndKeepTheData…` rightly demands that one disk keeps the data. `cluster up` also failed once in the tester's 30 rounds. |
+| `etcdctl snapshot restore` from the survivor's store | Not tried. It is etcd's own cure, but a local cluster would need one more program. |
+| Stop the members gracefully | Not tried. It would not help after a crash. |
 
-**Test.** `test_the_last_etcd_member_with_data_starts_over_with_the_others`.
+**Test.** `test_two_erased_members_get_all_that_the_survivor_has` is expected to fail, when it meets the race.

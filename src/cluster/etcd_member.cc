@@ -116,16 +116,10 @@ Result<std::optional<Arguments>> StartWithoutPeers(const LocalCluster& cluster, 
   switch (ChooseEtcdStart(cluster, member)) {
     case EtcdStart::kResume:
       return std::optional(Arguments{});
+    case EtcdStart::kResumeAlone:
+      return std::optional(Arguments{"--force-new-cluster"});
     case EtcdStart::kRejoin:
       return std::optional<Arguments>();
-    case EtcdStart::kStartOver: {
-      // With --force-new-cluster, a killed member can keep keys that those who join it never get.
-      std::error_code error;
-      std::filesystem::remove_all(cluster.DataDir(member.name) / "member", error);
-      if (error)
-        return Error(Code::kIoError, "cannot erase the data of ", member.name, ": ", error.message());
-      [[fallthrough]];
-    }
     case EtcdStart::kFound:
       SHEAF_TRY(InviteAll(cluster));
       break;
@@ -155,7 +149,7 @@ EtcdStart ChooseEtcdStart(const std::vector<EtcdDisk>& disks, size_t member) {
     return std::ranges::count(disks, EtcdDisk::kHasData) == 0 ? EtcdStart::kFound : EtcdStart::kRejoin;
   }
   const bool alone = std::ranges::count(disks, EtcdDisk::kErased) == std::ssize(disks) - 1;
-  return alone ? EtcdStart::kStartOver : EtcdStart::kResume;
+  return alone ? EtcdStart::kResumeAlone : EtcdStart::kResume;
 }
 
 EtcdStart ChooseEtcdStart(const LocalCluster& cluster, const LocalProcess& member) {
@@ -170,15 +164,9 @@ EtcdStart ChooseEtcdStart(const LocalCluster& cluster, const LocalProcess& membe
 
 Result<Arguments> PrepareEtcdMember(const LocalCluster& cluster, const LocalProcess& member) {
   for (bool first = true;; first = false) {
-    // It must not rejoin the new cluster, and so leave its invitation for a later start to find.
-    const bool awaits_invitation = std::ranges::any_of(
-        cluster.WithRole(ProcessRole::kEtcd),
-        [&](const LocalProcess& other) { return ChooseEtcdStart(cluster, other) == EtcdStart::kStartOver; });
     SHEAF_ASSIGN(const std::optional<Arguments> start, StartWithoutPeers(cluster, member));
     if (start) return CommandLine(cluster, member, *start);
-    const Result<Arguments> rejoin =
-        awaits_invitation ? Error(Code::kUnavailable, "the last with data has yet to start over")
-                          : Rejoin(cluster, member);
+    const Result<Arguments> rejoin = Rejoin(cluster, member);
     if (rejoin.ok()) return CommandLine(cluster, member, *rejoin);
     if (first)
       LogWarning("this member has no data, and waits for the others to let it in: ", rejoin.status());

@@ -23,11 +23,11 @@ enum class EtcdDisk : uint8_t {
 };
 
 enum class EtcdStart : uint8_t {
-  kResume,     // Carry on from the disk.
-  kStartOver,  // Every other member is erased, so no quorum can return: erase this one too, and kFound.
-  kFound,      // No member has data: invite all three to a new cluster, and start as kInvited.
-  kAccept,     // Start as a first member of the new cluster.
-  kRejoin,     // Wait for a quorum of the others, and have them replace this member.
+  kResume,       // Carry on from the disk.
+  kResumeAlone,  // Every other member is erased, so no quorum can return: drop them, and let them rejoin.
+  kFound,        // No member has data: invite all three to a new cluster, and start as kInvited.
+  kAccept,       // Start as a first member of the new cluster.
+  kRejoin,       // Wait for a quorum of the others, and have them replace this member.
 };
 
 EtcdStart ChooseEtcdStart(const std::vector<EtcdDisk>& disks, size_t member);

@@ -14,7 +14,7 @@ TEST(EtcdMemberTest, AnErasedMemberNeverFoundsAClusterWhileAnotherHasData) {
 }
 
 TEST(EtcdMemberTest, AMemberDropsTheOthersOnlyIfNeitherCanComeBack) {
-  EXPECT_EQ(ChooseEtcdStart({kHasData, kErased, kErased}, 0), EtcdStart::kStartOver);
+  EXPECT_EQ(ChooseEtcdStart({kHasData, kErased, kErased}, 0), EtcdStart::kResumeAlone);
   EXPECT_EQ(ChooseEtcdStart({kHasData, kErased, kHasData}, 0), EtcdStart::kResume);
   EXPECT_EQ(ChooseEtcdStart({kHasData, kErased, kInvited}, 0), EtcdStart::kResume);
 }

@@ -59,7 +59,7 @@ std::vector<std::string> StrandedEtcdMembers(const LocalCluster& cluster,
   std::vector<std::string> stranded;
   if (std::ranges::count(starting, ProcessRole::kEtcd, &LocalProcess::role) == 0) return stranded;
   for (const LocalProcess& member : cluster.WithRole(ProcessRole::kEtcd)) {
-    if (ChooseEtcdStart(cluster, member) == EtcdStart::kStartOver && cluster.Pid(member.name)) {
+    if (ChooseEtcdStart(cluster, member) == EtcdStart::kResumeAlone && cluster.Pid(member.name)) {
       stranded.push_back(member.name);
     }
   }

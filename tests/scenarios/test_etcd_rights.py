@@ -1,4 +1,4 @@
-"""An etcd that is shared with others and has authentication on, or has lost most of its members."""
+"""An etcd that is shared with others, and has authentication on."""
 
 import functools
 import subprocess
@@ -6,29 +6,16 @@ import subprocess
 from tests.scenarios.support import Cluster, new_rows
 
 
-def run_etcdctl(cluster: Cluster, command: str) -> subprocess.CompletedProcess[str]:
+def run_etcdctl(cluster: Cluster, command: str, *names: str) -> subprocess.CompletedProcess[str]:
     certs = cluster.path / "certs" / "etcd"
-    members = ",".join(f"https://{cluster.processes()[name]['address']}" for name in cluster.names("etcd"))
+    members = ",".join(
+        f"https://{cluster.processes()[name]['address']}" for name in names or cluster.names("etcd")
+    )
     files = f"--cacert={certs}/ca.pem", f"--cert={certs}/controller.pem", f"--key={certs}/controller.key"
     options = f"--endpoints={members}", "--dial-timeout=60s", "--command-timeout=60s", *files
     return subprocess.run(
         ["etcdctl", *options, *command.split()], capture_output=True, text=True, check=False
     )
-
-
-def test_the_last_etcd_member_with_data_starts_over_with_the_others(cluster: Cluster) -> None:
-    tables = {"t": new_rows(range(10))}
-    cluster.publish(tables)
-    assert run_etcdctl(cluster, "put /old value").returncode == 0
-    survivor, *others = cluster.names("etcd")
-    cluster.kill(survivor, *others)
-    for name in others:
-        cluster.wipe(name)
-    cluster.start(survivor, *others)
-    more = {"u": new_rows(range(10))}
-    cluster.assert_serves(cluster.publish(more), tables | more)
-    found = run_etcdctl(cluster, "get /old")
-    assert (found.returncode, found.stdout) == (0, "")
 
 
 def test_controllers_need_no_rights_beyond_their_prefix(cluster: Cluster) -> None:
