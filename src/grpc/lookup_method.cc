@@ -68,7 +68,7 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
   void Start(const std::string& message) {
     const Status admitted = UnlessOutOfMemory([&] { return Admit(message); });
     if (admitted.ok() && !MeansAnother(Origin()))
-      security_.identity().NoteSeen({}, lookup_.min_version.value_or(0));
+      security_.identity().NoteSeen({}, lookup_.min_version.value_or(lookup_.exact_version.value_or(0)));
     admitted.ok() ? Ask(lookup_.min_version.value_or(0)) : Fail(admitted);
   }
 

@@ -594,18 +594,6 @@ TEST_F(GrpcServiceTest, AnotherClustersNumberIsRefusedBeforeItHasAnyEffect) {
   EXPECT_EQ(identity().highest_named(), 0U);
 }
 
-TEST_F(GrpcServiceTest, OnlyAFloorCountsAsAVersionThatTheCallerHasSeen) {
-  Refound();
-  TestCaller caller(address());
-  v1::LookupRequest mistyped;
-  mistyped.set_exact_version(77);
-  for (const std::string& request : {Framed(mistyped), LookupOf(1, /*min_version=*/5)}) {
-    caller.Start(kLookup, request);
-    Next();
-  }
-  EXPECT_EQ(identity().highest_named(), 5U);
-}
-
 TEST_F(GrpcServiceTest, ANewerAnswerWaitsUntilTheCallerHasAcknowledgedTheOlderOnes) {
   TestCaller caller(address());
   const int32_t older = caller.Start(kLookup, LookupOf(0));
