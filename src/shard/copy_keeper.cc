@@ -89,7 +89,7 @@ void CopyKeeper::Reconcile() {
   DropUnlisted();
   AbandonNeedlessEfforts();
   // The more urgent of a shard's copies gets one try before the others compete with it.
-  std::set<uint32_t> claimed_shards;
+  std::set<ModelShard> claimed_shards;
   for (const Duty& duty : duties_) {
     if (held_.contains(duty.key)) continue;
     Effort& effort = efforts_[duty.key];
@@ -97,8 +97,8 @@ void CopyKeeper::Reconcile() {
     effort.draft = duty.draft == nullptr ? std::nullopt : std::optional(duty.draft->id);
     effort.is_older = duty.draft == nullptr && !catalogs_.known().IsCurrent(*duty.record);
     progress_.try_emplace(effort.shard);
-    Pursue(duty, effort, /*may_fetch=*/!claimed_shards.contains(duty.key.shard));
-    if (effort.fetch != nullptr && effort.retry_pause == Duration()) claimed_shards.insert(duty.key.shard);
+    Pursue(duty, effort, /*may_fetch=*/!claimed_shards.contains(effort.shard));
+    if (effort.fetch != nullptr && effort.retry_pause == Duration()) claimed_shards.insert(effort.shard);
   }
   ReviewProgress();
 }
@@ -578,7 +578,8 @@ bool CopyKeeper::AwaitsLongRepair(const Duty& duty) const {
     return false;
   return std::ranges::any_of(efforts_, [&](const auto& entry) {
     const auto& [key, effort] = entry;
-    return key.shard == duty.key.shard && effort.fetch != nullptr && effort.fetch->Outlasts(kLongRepair);
+    return effort.shard == efforts_.at(duty.key).shard && effort.fetch != nullptr &&
+           effort.fetch->Outlasts(kLongRepair);
   });
 }
 

@@ -110,6 +110,20 @@ TEST_F(NodeRepairTest, FetchesTheCurrentVersionFirstWheneverItsPeersReturn) {
   }
 }
 
+TEST_F(NodeRepairTest, ASmallModelDoesNotWaitForTheTransferOfALargeOne) {
+  const Uid large = Publish(ChangeKind::kReplace, CountingRows(5000, 1000));
+  const Uid small = Seal(ChangeKind::kReplace, CountingRows(10, 9000));
+  control_.Publish();
+  Catalog& catalog = control_.catalog;
+  catalog.versions.back().manifest.model = "small";
+  catalog.versions.back().manifest.model_serial = catalog.models["small"].serial = 1;
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  WipeAndStart(0);
+  ASSERT_TRUE(Gets(small));
+  EXPECT_FALSE(nodes_[0]->Serves({large, 0}));
+}
+
 TEST_F(NodeRepairTest, AMissedDeltaDoesNotWaitForTheTransferOfAnOlderVersion) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(5000, 1000));
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(100, 9000));
