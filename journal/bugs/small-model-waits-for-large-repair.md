@@ -7,3 +7,5 @@
 **Fix.** It asks one if the replica also lacks a model of over twice the size.
 
 **Test.** `Durability.ASmallModelParksItsCopyRatherThanWaitForALargeOnesRepair`.
+
+The node also let one model's first fetch keep every model's copies of that shard number waiting. They now run side by side: `NodeRepairTest.ASmallModelDoesNotWaitForTheTransferOfALargeOne`.

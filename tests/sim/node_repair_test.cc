@@ -124,6 +124,18 @@ TEST_F(NodeRepairTest, ASmallModelDoesNotWaitForTheTransferOfALargeOne) {
   EXPECT_FALSE(nodes_[0]->Serves({large, 0}));
 }
 
+TEST_F(NodeRepairTest, AShortageOfRoomOutlivesTheVersionThatMetIt) {
+  Publish(ChangeKind::kReplace, CountingRows(1000, 0));
+  nodes_[0]->set_memory_limit(5000);
+  WipeAndStart(0);
+  simulator_.RunFor(2 * kAmpleTime);
+  PublishPast({{1, 7}});
+  control_.RetireOldest();
+  TellAll();
+  EXPECT_TRUE(simulator_.RunUntil(
+      5s, [&] { return report_.copies.size() == 1 && report_.copies[0].short_of_space_for > kAmpleTime; }));
+}
+
 TEST_F(NodeRepairTest, AMissedDeltaDoesNotWaitForTheTransferOfAnOlderVersion) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(5000, 1000));
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(100, 9000));
