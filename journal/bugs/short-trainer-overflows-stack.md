@@ -12,3 +12,6 @@ Debian's 3.0 does not. We have no stack of the original crash, so that it was th
 `test_so_does_one_whose_new_thread_loses_its_room` and the next are expected to fail. The first passes with Debian's OpenSSL.
 
 **Test.** `SecurityTest.ALoopNeedsNoMemoryForItsFirstUseOfOpenSsl`.
+
+**Options for what is left,** none of them built. Static thread-local storage would spare glibc's allocation, but `dlopen` then fails in a host whose small surplus is used up, which is worse. TLS descriptors
+use that surplus only if there is some. Neither helps OpenSSL, whose allocator we cannot replace by then. Probing the heap first only narrows the race, as [another bug](later-connect-aborts-host.md) showed.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/out_of_memory.h"
+#include "batch/denial.h"
 #include "batch/lookup.h"
 #include "batch/pooler.h"
 #include "numpy_api.h"
@@ -82,7 +83,8 @@ void Reply::Stage(const Query& query, const Answer& answer, std::span<const Dest
   Fill(query, answer, {});
   if (!status_.ok() || out.empty()) return;
   status_ = UnlessOutOfMemory([&] {
-    return CheckDestinations(query.request(), answer.shapes(), WithPackedRows(out, answer.shapes()));
+    return Denial(CheckDestinations(query.request(), answer.shapes(), WithPackedRows(out, answer.shapes())),
+                  answer.in_doubt());
   });
 }
 

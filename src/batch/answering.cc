@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "base/out_of_memory.h"
+#include "batch/denial.h"
 #include "batch/lookup_meter.h"
 #include "batch/member.h"
 #include "batch/pooler.h"
@@ -41,7 +42,9 @@ Result<LookupStats> Batch::Member::Assemble(std::byte* rows, std::span<const Des
 
 Result<LookupStats> Batch::Member::PoolTo(const Pooling& pooling, std::span<RowStatus> statuses) const {
   return UnlessOutOfMemory([&]() -> Result<LookupStats> {
-    SHEAF_TRY(CheckRoom(asked, shapes(), pooling, statuses));
+    if (in_doubt())
+      SHEAF_TRY(PooledFloats(pooling, asked.lengths, shapes()).status());  // wrong in any version
+    SHEAF_TRY(Denial(CheckRoom(asked, shapes(), pooling, statuses), in_doubt()));
     return Counted(batch_.Pool(*this, pooling, statuses.data()));
   });
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "batch/batch.h"
+#include "batch/denial.h"
 
 namespace sheaf {
 
@@ -25,13 +26,13 @@ class Batch::Member final : public BatchAnswer {
   size_t row_bytes() const override { return total_row_bytes; }
 
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
-    SHEAF_TRY(CheckRoom(total_row_bytes, id_count, rows, statuses));
+    SHEAF_TRY(Denial(CheckRoom(total_row_bytes, id_count, rows, statuses), in_doubt()));
     return Assemble(rows.data(), {}, statuses);
   }
 
   Result<LookupStats> ScatterTo(std::span<const Destination> features,
                                 std::span<RowStatus> statuses) const override {
-    SHEAF_TRY(CheckRoom(asked, shapes(), features, statuses));
+    SHEAF_TRY(Denial(CheckRoom(asked, shapes(), features, statuses), in_doubt()));
     return Assemble(nullptr, features, statuses);
   }
 

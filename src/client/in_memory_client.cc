@@ -61,7 +61,7 @@ class MemoryAnswer final : public Answer {
   size_t row_bytes() const override { return row_bytes_; }
 
   Result<LookupStats> CopyTo(std::span<std::byte> rows, std::span<RowStatus> statuses) const override {
-    SHEAF_TRY(CheckRoom(row_bytes_, request_.ids.size(), rows, statuses));
+    SHEAF_TRY(Denial(CheckRoom(row_bytes_, request_.ids.size(), rows, statuses), in_doubt()));
     std::vector<Destination> features;
     for (size_t i = 0; i < shapes_.size(); ++i) {
       features.push_back({.rows = rows, .shape = shapes_[i]});
@@ -72,7 +72,7 @@ class MemoryAnswer final : public Answer {
 
   Result<LookupStats> ScatterTo(std::span<const Destination> features,
                                 std::span<RowStatus> statuses) const override {
-    SHEAF_TRY(CheckRoom(request_, shapes_, features, statuses));
+    SHEAF_TRY(Denial(CheckRoom(request_, shapes_, features, statuses), in_doubt()));
     size_t at = 0;
     for (size_t feature = 0; feature < features.size(); ++feature) {
       const Destination& to = features[feature];
@@ -84,7 +84,9 @@ class MemoryAnswer final : public Answer {
   }
 
   Result<LookupStats> PoolTo(const Pooling& pooling, std::span<RowStatus> statuses) const override {
-    SHEAF_TRY(CheckRoom(request_, shapes_, pooling, statuses));
+    if (in_doubt())
+      SHEAF_TRY(PooledFloats(pooling, request_.lengths, shapes_).status());  // wrong in any version
+    SHEAF_TRY(Denial(CheckRoom(request_, shapes_, pooling, statuses), in_doubt()));
     Pooler pooler(pooling, shapes_);
     size_t at = 0;
     for (size_t feature = 0; feature < shapes_.size(); ++feature) {

@@ -482,6 +482,15 @@ TEST_F(SlowFirstDialTest, ARouterLeavesItsCallerTimeToAskAnother) {
   EXPECT_EQ(asked.code(), Code::kUnavailable);
 }
 
+TEST_F(SlowFirstDialTest, KnownGapABusyClientsLookupFailsThoughTheNodeGreetsInTime) {
+  const Asked& asked = AskMeanwhile(100, /*allow_partial=*/false);
+  others_wait_ = true;
+  HearOnlyFromNodesFor(500ms);
+  Connect(0);
+  AnswerAll();
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
+}
+
 // A router that lacks a shard
 
 class ThreeRoutersTest : public BatchRunnerTest {
@@ -1767,6 +1776,21 @@ TEST_F(BatchRunnerTest, ANewVersionDoesNotRestartALargeLookupWhoseOwnHasBeenConf
   for (const Sent& sent : sent_) EXPECT_FALSE(ShardCall::Parse(sent.payload)->IsSuperseded(2));
   AnswerAll();
   EXPECT_TRUE(asked.is_confirmed());
+}
+
+TEST_F(BatchRunnerTest, OnlyAServerWithALeaseTellsASnapshotOrAGrpcCallerThatAVersionIsNotPublished) {
+  Begin(LookupPath::kDirect);
+  for (const Health health : {Health::kCutOff, Health::kServing}) {
+    const Asked& snapshot = Ask("wide", 1, {.deadline = 12ms});
+    ready_.back().exact.number = 2;
+    const Asked& grpc = Ask("wide", 1, {.deadline = 12ms, .min_version = 2});
+    ready_.back().names_model = true;
+    Go();
+    currency_->OnAnswer(Source::kNode, health, now_, now_);
+    Wait(20ms);
+    EXPECT_EQ(snapshot.code(), health == Health::kCutOff ? Code::kUnavailable : Code::kVersionUnavailable);
+    EXPECT_EQ(grpc.code(), snapshot.code());
+  }
 }
 
 }  // namespace

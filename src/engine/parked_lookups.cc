@@ -45,6 +45,15 @@ Status NoSuchVersion(const Routes& routes, const PendingLookup& lookup) {
   return Error(Code::kVersionUnavailable, "version ", wanted, " is not published; the newest is ", newest);
 }
 
+// A client retries a floor that is not published. Its snapshots, and gRPC's callers, do not.
+bool IsFinalThoughItMayExist(const Status& why, const Routes& routes, const PendingLookup& lookup) {
+  const VersionPtr newest = routes.Newest();
+  const uint64_t known = std::max(routes.released, newest ? newest->number() : 0);
+  const bool is_final = lookup.names_model || (lookup.exact.number != 0 && !lookup.relayed);
+  return is_final && why.code() == Code::kVersionUnavailable &&
+         std::max(lookup.exact.number, lookup.request.min_version) > known;
+}
+
 }  // namespace
 
 void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now, Answers& answered) {
@@ -82,7 +91,8 @@ void ParkedLookups::Review(const Routes& routes, Time now, Answers& answered) {
     const bool is_unheard = is_unanswered || (!lookup.superseded && !currency.HasHeardSince(lookup.arrived));
     Status why = NoSuchVersion(routes, lookup);
     if (is_unheard) why = Error(Code::kUnavailable, "no server answers; when one last did, ", why.message());
-    if (why.code() == Code::kNotFound) why = Denial(why, currency.IsInDoubtSince(lookup.arrived));
+    if (why.code() == Code::kNotFound || IsFinalThoughItMayExist(why, routes, lookup))
+      why = Denial(why, currency.IsInDoubtSince(lookup.arrived));
     AnswerPtr answer = lookup.cancelled() ? CancelledAnswer(lookup) : FailedAnswer(why);
     answered.push_back({std::move(lookup), std::move(answer)});
     next = parked_.erase(next);

@@ -75,6 +75,23 @@ def test_a_call_raises_the_floor_and_is_marked_or_may_be_retried(
             assert floor == "1" or outcome not in ("sure", "doubt"), (call, name)
 
 
+def test_a_shape_or_a_version_that_a_newer_publish_may_have_is_no_final_error(scene: Scene) -> None:
+    wider = np.zeros((1, 8), np.float32)
+    with sheaf.Client(scene.cluster) as client:
+        calls: list[tuple[str, Callable[[], object]]] = [
+            ("invalid_argument", lambda: client.lookup({"t": [1]}, deadline_ms=DEADLINE_MS, out=wider)),
+            (
+                "invalid_argument",
+                lambda: asyncio.run(client.lookup_async({"t": [1]}, deadline_ms=DEADLINE_MS, out=wider)),
+            ),
+            ("version_unavailable", lambda: client.snapshot(99).lookup({"t": [1]}, deadline_ms=DEADLINE_MS)),
+        ]
+        for code, call in calls:
+            with pytest.raises(sheaf.SheafError) as failure:
+                call()
+            assert failure.value.code == ("unavailable" if scene.is_stale else code)
+
+
 @pytest.mark.parametrize(
     "overtake",
     [lambda client: client.lookup({"t": [1]}), lambda client: client.describe()],
