@@ -4,6 +4,6 @@
 
 **Cause.** Each restart reset the clock.
 
-**Fix.** After a third restart within one repair, progress no longer counts.
+**Fix.** A third restart within one repair is a stall. At first it only started the clock, and the delta still took 81 s.
 
 **Test.** `Durability.ARepairThatKeepsKillingItsNodeHasStalled`.

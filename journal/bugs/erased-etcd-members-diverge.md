@@ -12,4 +12,4 @@
 | `etcdctl snapshot restore` from the survivor's store | Not tried. It is etcd's own cure, but a local cluster would need one more program. |
 | Stop the members gracefully | Not tried. It would not help after a crash. |
 
-**Test.** `test_two_erased_members_get_all_that_the_survivor_has` is expected to fail, when it meets the race.
+**Test.** `test_two_erased_members_get_all_that_the_survivor_has` is expected to fail, when it meets the race, as it did in 3 runs of 7.

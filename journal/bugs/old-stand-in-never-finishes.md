@@ -4,6 +4,7 @@
 
 **Cause.** A node that counts no progress looked stalled. The fake nodes all counted, so no test showed it.
 
-**Fix.** While such a node says that it is at work, it stays a holder and no other is asked. One publish waits 30 s for it.
+**Fix.** While such a node says that it is at work, it stays a holder, and one publish waits 30 s for it. No other is asked if it says that it is fetching the base.
+At first that held for any work, so a node that was loading its disk kept a free spare from being asked: `Durability.AStandInThatKeepsLoadingItsDiskKeepsNoOtherFromBeingAsked`.
 
 **Test.** `Durability.AStandInThatCountsNoProgressIsLeftToFinishAndNoOtherIsAsked`.

@@ -55,8 +55,8 @@ uint32_t CountTowardsQuorum(const Term& term, const DraftRecord& draft, uint32_t
   return static_cast<uint32_t>(counted.size());
 }
 
-// A node of the previous release says that it is at work, but counts no progress. It is awaited only as long
-// as one that has stalled. But it stays a holder, since any other would have to start from nothing.
+// A node that is loading its disk, or is of the previous release, counts no progress. It is awaited only as
+// long as one that has stalled. But it stays a holder, since any other would have to start from nothing.
 bool WorksUncounted(const CopyReport* copy) {
   return copy != nullptr && !copy->progress &&
          (copy->state == CopyState::kWorking || (copy->state == CopyState::kLacking && !copy->error.ok()));
@@ -165,7 +165,7 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     }
     if (sick && !own) continue;
     if (HasStalled(term, draft, name, shard)) {
-      if (!sick && WorksUncounted(copy)) ++tally.repairing;
+      if (!sick && WorksUncounted(copy) && !copy->error.ok()) ++tally.repairing;
       continue;
     }
     if (sick || state == CopyState::kFailed || copy == nullptr || copy->error.ok()) {

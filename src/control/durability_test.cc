@@ -278,7 +278,7 @@ TEST(Durability, ARepairThatKeepsKillingItsNodeHasStalled) {
   Cluster cluster;
   cluster.AddSlowSpare("s0r2").advances = true;
   cluster.CommitFor(Cluster::Delta(), 10s);
-  for (int crash = 0; crash < 8; ++crash) {
+  for (int crash = 0; crash < 3; ++crash) {
     cluster.Restart("s0r2");
     cluster.Run(10s);
   }
@@ -353,6 +353,18 @@ TEST(Durability, ADeltaThatARollbackHasDoomedWaitsNoLonger) {
       cluster.CommitFor({.key = "doomed", .tables = {{.name = "a", .change = ChangeKind::kPatch}}}, 5s);
   ASSERT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
   EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kConflict, "version 3"));
+}
+
+TEST(Durability, AStandInThatKeepsLoadingItsDiskKeepsNoOtherFromBeingAsked) {
+  Cluster cluster;
+  FakeNode& loading = cluster.AddNode("a-loading");
+  loading.stalled = true;
+  loading.counts_progress = false;
+  cluster.AddNode("b-free");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  EXPECT_TRUE(cluster.Holds("b-free", 3, 0));
 }
 
 }  // namespace

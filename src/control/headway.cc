@@ -49,8 +49,11 @@ void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
     if (last == repairs_.end()) continue;
     const bool restarted = last->second.incarnation != repair.incarnation;
     repair.restarts = last->second.restarts + (restarted ? 1 : 0);
-    if (repair.restarts > kMostRestarts || (!restarted && last->second.progress == repair.progress))
+    if (repair.restarts > kMostRestarts) {
+      repair.stalled_for = std::max(last->second.stalled_for, kLongestStall) + elapsed;
+    } else if (!restarted && last->second.progress == repair.progress) {
       repair.stalled_for = last->second.stalled_for + elapsed;
+    }
   }
   repairs_ = std::move(repairs);
 
