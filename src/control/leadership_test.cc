@@ -49,7 +49,7 @@ class FadingKvStore : public FakeKvStore {
 
   Result<bool> RenewLease(LeaseId /*lease*/) override {
     if (renewed_at) return false;
-    renewed_at = Now();
+    renewed_at = LeaseNow();
     for (const int before = reads; reads < before + 3;) std::this_thread::sleep_for(10ms);
     return true;
   }
@@ -66,7 +66,7 @@ TEST(Leadership, ItsLeaseCountsFromBeforeTheLastGoodRenewal) {
   const auto deposed = [&] {
     std::call_once(once, [&] { lease_end.set_value(made.get_future().get()->lease_end()); });
   };
-  const Time began = Now();
+  const Time began = LeaseNow();
   const Leadership leadership(etcd, "controller", "", {[](const EtcdRecord&) {}, [] {}, deposed});
   made.set_value(&leadership);
   const Time counted_from = lease_end.get_future().get() - kLeaderLease;
