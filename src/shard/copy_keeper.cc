@@ -390,6 +390,12 @@ std::optional<SealSpec> CopyKeeper::PlanHeadStart(const Duty& duty) {
 // A rollback or a promotion has the rows of another version, so a node that missed it may need no peer.
 std::optional<SealSpec> CopyKeeper::PlanTwin(const Duty& duty) const {
   if (duty.draft != nullptr) return std::nullopt;
+  // A peer's empty copy may let older rows go, where a remade one cannot. So peers get their time first.
+  if (std::optional<SealSpec> empty = SealSpecIfEmpty(duty)) {
+    const bool may_get_it = efforts_.at(duty.key).retry_pause < kLongestRetryPause &&
+                            !PeersFor(catalogs_.known(), duty, context_.name()).empty();
+    return may_get_it ? std::nullopt : std::move(empty);
+  }
   const Manifest& manifest = duty.record->manifest;
   for (const auto& [key, digests] : held_) {
     if (key.shard != duty.key.shard || duty.checksum() != ShardChecksum(digests)) continue;
@@ -400,7 +406,7 @@ std::optional<SealSpec> CopyKeeper::PlanTwin(const Duty& duty) const {
       spec.tables.push_back({table.name, table.row_bytes, TableAction::kCarry, table.digest});
     return spec;
   }
-  return SealSpecIfEmpty(duty);
+  return std::nullopt;
 }
 
 // The versions under which the node holds the same shard of the same draft.

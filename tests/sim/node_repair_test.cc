@@ -136,6 +136,20 @@ TEST_F(NodeRepairTest, AShortageOfRoomOutlivesTheVersionThatMetIt) {
       5s, [&] { return report_.copies.size() == 1 && report_.copies[0].short_of_space_for > kAmpleTime; }));
 }
 
+TEST_F(NodeRepairTest, AnEmptyCopyStillReleasesOlderRowsAfterEveryDiskWasReplacedInTurn) {
+  const Uid first = Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  Publish(ChangeKind::kReplace, {});
+  Publish(ChangeKind::kReplace, {});
+  for (size_t node = 0; node < nodes_.size(); ++node) {
+    WipeAndStart(node);
+    simulator_.RunFor(kAmpleTime);
+  }
+  control_.RetireOldest();
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  for (const auto& node : nodes_) EXPECT_FALSE(node->CopiesOnDisk().contains({first, 0}));
+}
+
 TEST_F(NodeRepairTest, AMissedDeltaDoesNotWaitForTheTransferOfAnOlderVersion) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(5000, 1000));
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(100, 9000));
