@@ -10,7 +10,7 @@ answers which it has read together in an order of its own.
 | `cb1553f8` | 5, 5, 3 | 611 | 93,349 |
 | With the receipt, built with `-O1` | 2, 0, 0 | 618 | 99,353 |
 
-**It stays,** since it makes the race about six times rarer for one round trip at each connection's cut-over.
+**It stays,** since it made the race rarer here, for one round trip at each connection's cut-over. The counts are small, and at a load of about 100 on 32 cores, one run still had 3 older answers in 60 cut-overs.
 
 **What failed.** The first form asked for the receipt only when the connection next wrote, so a quiet caller's newer answer waited for ever. The tester's script and every older test passed, since their callers
 always sent something. `GrpcServiceTest.ANewerAnswerWaitsUntilTheCallerHasAcknowledgedTheOlderOnes` hung, and I first blamed the test.
