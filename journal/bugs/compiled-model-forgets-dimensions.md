@@ -8,4 +8,4 @@
 
 **Test.** `test_compiling_or_exporting_fixes_the_dimensions`.
 
-**Cost.** Equal modules share a compiled graph only if they have `dims`, or were called before.
+At first [equal modules could not share a graph](ninth-compiled-module-fails.md).

@@ -1,5 +1,6 @@
 """Lookups inside PyTorch models, which can be compiled and exported. It needs PyTorch 2.10 or newer."""
 
+import contextlib
 import ctypes
 import functools
 import hashlib
@@ -30,6 +31,10 @@ _library = ctypes.CDLL(LIBRARY.name if hasattr(torch.ops.sheaf, "lookup") else s
 _THIS_PROCESS = uuid.uuid4().bytes
 # What each module was first told, by its `_identity`. Compilers would lose a change to the module itself.
 _first_dims: dict[str, tuple[int, ...]] = {}
+# A graph of a module with no dimensions serves only that one, and PyTorch allows few. So once a source,
+# model and tables have been compiled for, other modules of those are given their dimensions at once.
+_compiled_for: set[tuple[str, str, str]] = set()
+_modules = weakref.WeakValueDictionary[str, "Embeddings"]()
 
 
 class Output(NamedTuple):
@@ -80,7 +85,6 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
             raise InvalidArgumentError(f"deadline_ms must be positive and at most an hour, not {deadline_ms}")
         # Not a str, which TorchScript would save.
         self._cluster = None if cluster is None else Path(cluster).absolute()
-        self._enrol()
         self._model = model
         self._names = list(features)
         self._tables = "/".join(table for table, _ in features.values())
@@ -88,6 +92,7 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         self._modes += _padding(features, padding_idx or {})
         self._dims = [dims[table] for table, _ in features.values() if dims is not None]
         self._deadline_us = math.ceil(deadline_ms * 1000)
+        self._enrol()
 
     def forward(self, values: Tensor, lengths: Tensor, weights: Tensor | None = None) -> Output:
         """`values` has the IDs by feature and then by sample, and `lengths` counts them in the same order.
@@ -117,6 +122,13 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
         self._steady_source = _bind(self._cluster, b"compiled")
         self._identity = uuid.uuid4().hex
         weakref.finalize(self, _first_dims.pop, self._identity, None)
+        _modules[self._identity] = self
+        if self._kind() in _compiled_for:
+            with contextlib.suppress(RuntimeError):  # Its first call asks again.
+                self._fixed_dims()
+
+    def _kind(self) -> tuple[str, str, str]:
+        return self._steady_source, self._model, self._tables
 
     def _source_for_graph(self) -> str:
         """torch.compile's graph stays in this process, and its cache needs a source that never changes."""
@@ -125,7 +137,9 @@ class Embeddings(torch.nn.Module):  # type: ignore[misc]
     def _fixed_dims(self) -> list[int]:
         if self._dims:
             return self._dims
-        dims = list(_ask_dims(self._identity, self._steady_source, self._model, self._tables))
+        if torch.compiler.is_compiling() and not _is_exporting():
+            return list(_share_dims(self._identity, *self._kind()))
+        dims = list(_ask_dims(self._identity, *self._kind()))
         if not torch.compiler.is_compiling():
             self._dims = dims  # So that equal modules can share a compiled graph.
         return dims
@@ -186,6 +200,18 @@ def _ask_dims(identity: str, source: str, model: str, tables: str) -> tuple[int,
     if failure.value:
         raise RuntimeError(failure.value.decode(errors="replace"))
     return _first_dims.setdefault(identity, tuple(dims))
+
+
+@torch.compiler.assume_constant_result  # type: ignore[untyped-decorator]
+def _share_dims(identity: str, source: str, model: str, tables: str) -> tuple[int, ...]:
+    is_first_time = identity not in _first_dims
+    dims: tuple[int, ...] = _ask_dims(identity, source, model, tables)
+    _compiled_for.add(kind := (source, model, tables))
+    for reference in _modules.valuerefs() if is_first_time else ():
+        other = reference()
+        if other is not None and other._kind() == kind and other._identity not in _first_dims:
+            other._dims = other._dims or list(dims)
+    return dims
 
 
 def _keeps_constants(tracer: Any) -> bool:

@@ -268,9 +268,11 @@ Status CheckDeltaHasNoLeftovers(const std::vector<Stamps>& tables, const Recorde
                                 const std::set<std::string>& skip) {
   Stamps all;
   for (const Stamps& files : tables) all.insert(files.begin(), files.end());
-  if (TimesOf(all, sums).seal == nullptr)
+  // A slow job pauses between its tables. One that is left from the previous delta was in the previous seal.
+  const Seal* seal = TimesOf(all, sums).seal;
+  const auto is_older = [&](const auto& file) { return seal->files.at(file.first).is_older; };
+  if (seal == nullptr || std::ranges::any_of(all, is_older))
     return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
-  // A table that was left from the job's previous delta was in its previous seal: see CheckNoneWasKept.
   for (const Stamps& files : tables) SHEAF_TRY(CheckNoneIsEarlier(files, sums, skip, /*is_delta=*/true));
   return {};
 }

@@ -98,8 +98,9 @@ class Sealer {
         const int64_t modified_ns = ModifiedNs(now->second);
         const bool is_untouched =
             before.times ? modified_ns == before.times->modified_ns : modified_ns <= *listed_ns;
-        now->second.kept =
-            (is_next_save || before.kept) && is_untouched && now->second.digest == before.digest;
+        if (!is_untouched || now->second.digest != before.digest) continue;
+        now->second.is_older = first_news_ns.has_value() || before.is_older;
+        now->second.kept = is_next_save || before.kept;
       } else if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {});
                  !lost.ok() && !first_news_ns) {
         return Error(lost.code(), lost.message(), ". If it was removed on purpose, seal with --as-is");

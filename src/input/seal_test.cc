@@ -206,6 +206,17 @@ TEST_F(SealTest, ShowsWhatAReusedFolderKeptFromItsLastSave) {
   EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("a/vectors.npy was in the folder's previous seal"));
 }
 
+TEST_F(SealTest, ExcusesNoPauseAfterATableOfThePreviousSeal) {
+  MakeOld("a/vectors.npy");
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan("", {.delta = true}), "");
+  out_.Put("c/vectors.npy", PairsNpy("ef"));
+  for (int again = 0; again < 2; ++again) {
+    ASSERT_EQ(Seal(), "");
+    EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("a/vectors.npy was written long before"));
+  }
+}
+
 TEST_F(SealTest, DoesNotReplaceAListThatShowsALoss) {
   ASSERT_EQ(Seal(), "");
   fs::remove_all(Path("b"));

@@ -13,6 +13,7 @@ namespace fs = std::filesystem;
 // Each is followed by a name. Times come before it: modified, created and changed, in nanoseconds.
 constexpr std::string_view kTimes = "# Sheaf times: ";
 constexpr std::string_view kKept = "# Sheaf kept: ";
+constexpr std::string_view kOlder = "# Sheaf older: ";
 constexpr std::string_view kEmptyFolder = "# Sheaf empty folder: ";
 
 std::string NameIn(const std::string& comment) {
@@ -60,6 +61,8 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
           times.changed_ns;
     } else if (line.starts_with(kKept)) {
       noted[NameIn(line)].kept = true;
+    } else if (line.starts_with(kOlder)) {
+      noted[NameIn(line)].is_older = true;
     } else if (line.starts_with(kEmptyFolder)) {
       list.empty_folders.insert(NameIn(line));
     } else if (const auto entry = line.starts_with('#') ? std::nullopt : ParseSumsLine(line)) {
@@ -72,6 +75,7 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
   for (auto& [name, file] : list.files) {
     file.times = noted[name].times;
     file.kept = noted[name].kept;
+    file.is_older = noted[name].is_older;
   }
   return list;
 }
@@ -84,6 +88,7 @@ std::string SumsText(const SumsFile& list, std::string_view title) {
     if (const std::optional<FileStamp>& times = file.times)
       text +=
           Cat(kTimes, times->modified_ns, " ", times->created_ns, " ", times->changed_ns, " ./", name, "\n");
+    if (file.is_older) text += Cat(kOlder, "./", name, "\n");
     if (file.kept) text += Cat(kKept, "./", name, "\n");
   }
   for (const auto& [name, file] : list.files) text += Cat(file.digest, "  ./", name, "\n");

@@ -39,7 +39,8 @@ struct SealedFile {
   std::string digest;
   // Its times when it was sealed, which no copy can change. None if the sealer vouched for them.
   std::optional<FileStamp> times;
-  bool kept = false;  // The folder's previous seal had it too, and other files were rewritten since.
+  bool is_older = false;  // The folder's previous seal had it too, and other files were added or rewritten.
+  bool kept = false;      // The folder's previous seal had it too, and other files were rewritten since.
 };
 
 // Names are relative to the list's folder.

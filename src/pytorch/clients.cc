@@ -88,7 +88,8 @@ void CloseClientsOfDroppedModels() {
     const auto entry = registry.clients->find(key);
     if (code != SHEAF_NOT_FOUND || entry == registry.clients->end() || entry->second.client != connected)
       continue;
-    registry.dropped[key] = error;
+    // One that has never been read may be yet to come.
+    if (sheaf_floor(connected->get().get()) != 0) registry.dropped[key] = error;
     registry.clients->erase(entry);
   }
 }

@@ -315,18 +315,35 @@ def test_compiling_or_exporting_fixes_the_dimensions(
 ) -> None:
     torch.compiler.reset()
     publish(cluster, table)
-    compiled, other, new = (
-        torch.compile(sparse, backend="aot_eager", fullgraph=True),
-        pickled(sparse),
-        pickled(sparse),
-    )
-    compiled(*BATCH)
+    compiled, other = torch.compile(sparse, backend="aot_eager", fullgraph=True), pickled(sparse)
     exported(other)
+    compiled(*BATCH)
     sheaf.publish(cluster, {table: (torch.arange(ROWS), torch.ones(ROWS, 4))}, allow_reshape=True)
     for model in compiled, other, pickled(sparse):
         with pytest.raises(RuntimeError, match=f"made for {DIM}"):
             model(*OTHER_BATCH)
+    new = Embeddings(cluster, features(table), deadline_ms=DEADLINE_MS)
     assert torch.compile(new, backend="aot_eager", fullgraph=True)(*BATCH).embeddings["seen"].shape == (2, 4)
+
+
+def test_any_number_of_equal_modules_can_be_compiled(cluster: Cluster, table: str) -> None:
+    torch.compiler.reset()
+    _, version = publish(cluster, table)
+    for _ in range(2):
+        for module in [Embeddings(cluster, features(table), deadline_ms=DEADLINE_MS) for _ in range(10)]:
+            assert torch.compile(module, backend="aot_eager", fullgraph=True)(*BATCH).version == version
+
+
+def test_a_model_that_is_yet_to_come_is_not_taken_for_dropped(cluster: Cluster, table: str) -> None:
+    modules = [Embeddings(cluster, features(table), model=f"early-{n}", dims={table: DIM}) for n in range(4)]
+    for module in modules:
+        with pytest.raises(RuntimeError):
+            module(*BATCH)
+    _, version = publish(cluster, table, model="early-0")
+    assert (
+        Embeddings(cluster, features(table), model="early-0", deadline_ms=DEADLINE_MS)(*BATCH).version
+        == version
+    )
 
 
 def test_fx_refuses_to_freeze_a_scripted_lookup(cluster: Cluster, table: str, sparse: Embeddings) -> None:
