@@ -8,15 +8,15 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | Case | The sound run | The broken run | What narrows it |
 |---|---|---|---|
 | A first save | A trainer saves `user/vectors.npy`, whose row i is ID i. | It dies before `ids.npy`. No table came before. A lost last part and a mixed copy are alike. | A later save is held to this one, now also through a rollback, a new type and a model's later publishes. |
-| A leftover part | Rank 1 ends an hour before rank 0, and the job writes `_SUCCESS`. | Rank 1's file is from the job of an hour ago, and today's rank 1 wrote nothing. | **Fixed for jobs that seal:** [the previous seal shows it](exact-seals.md). |
-| A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | A retry key or `--base`. Remembering deltas' checksums was rejected: setting a row back to an earlier value is a sound delta with the same checksum. |
+| A leftover part | Rank 1 ends an hour before rank 0, and the job writes `_SUCCESS`. | Rank 1's file is from the job of an hour ago, and today's rank 1 wrote nothing. | [The previous seal shows it](exact-seals.md), unless the job removed that, or only added files within 30 minutes. |
+| A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | A seal, a retry key or `--base`. A model tester refuted this pair for an unsealed delta that was sent before and kept its times: the catalog could remember its checksum with them. That was not built. |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
 | A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |
 | Other bytes under `--dtype` | 24 bytes are 16 codes, a scale and a bias. | The scale comes first. Any bytes are valid codes, and nearly any are valid floats. | TorchRec's names are refused, several tables must be named, and a predecessor's type is kept. |
 | Rows that `d8e12f5` misnumbered | A trainer gave the IDs 0 and 1. | The release numbered the rows itself. It stored the same IDs, and no origin. | Publishing the table again. |
 | A trace through another thread | A model multiplies by a constant NumPy array. | Another thread copied looked-up rows into that array before the trace. No call reaches Sheaf during it. | `sheaf.torch.Embeddings`. |
-| Unequal batches | Two users and two ads have the lengths `[1, 1, 1, 1]`. | One user and three ads have them too. | `batch_sizes`. Lengths that do not divide, and nested ones, are refused. |
+| Unequal batches | Two users and two ads have the lengths `[1, 1, 1, 1]`. | One user and three ads have them too. | `batch_sizes`, which `sheaf.torch` lacks. Lengths that do not divide, and nested ones, are refused. |
 
 Three refusals of sound input are pairs too, and there the refusal is the lesser harm: [a slow copy](bugs/input-parallel-copy-refused.md),
 [totals across ranks' folders](bugs/input-counted-safetensors-in-ranks-refused.md), and [a key of the first release](bugs/old-key-other-rows.md).

@@ -16,8 +16,6 @@ namespace fs = std::filesystem;
 using Stamps = std::map<fs::path, FileStamp>;
 
 constexpr int64_t kLongestPauseNs = 3'000'000'000;
-// Half of the time between hourly saves.
-constexpr int64_t kLongestPauseInASaveNs = 1'800'000'000'000;
 
 // A copy that keeps the time of the last change is made after that.
 bool KnowsStart(const FileStamp& stamp) {
@@ -279,6 +277,9 @@ Status CheckDeltaHasNoLeftovers(const std::vector<Stamps>& tables, const Recorde
 
 Status CheckNoneWasKept(const std::vector<Stamps>& tables, const RecordedSums& sums,
                         const std::set<std::string>& skip, bool is_delta) {
+  const auto partition_of = [](const fs::path& file) {
+    return file.parent_path().filename().native().starts_with("rank=") ? fs::path() : PartitionOf(file);
+  };
   std::set<fs::path> kept;
   for (const auto& [folder, seal] : sums.seals) {
     for (const auto& [file, sealed] : seal.files) {
@@ -288,11 +289,11 @@ Status CheckNoneWasKept(const std::vector<Stamps>& tables, const RecordedSums& s
   for (const Stamps& files : tables) {
     std::set<fs::path> rewritten;  // A whole table, or a partition of one, may be frozen.
     for (const auto& [file, stamp] : files) {
-      if (!kept.contains(file)) rewritten.insert(PartitionOf(file));
+      if (!kept.contains(file)) rewritten.insert(partition_of(file));
     }
     for (const auto& [file, stamp] : files) {
       if (!kept.contains(file) || MayOutlastSaves(file) || NamesRecord(skip, NameToSkipTime(file))) continue;
-      if (!is_delta && !rewritten.contains(PartitionOf(file))) continue;
+      if (!is_delta && !rewritten.contains(partition_of(file))) continue;
       return Error(
           Code::kInvalidArgument, file,
           " was in the folder's previous seal, and other files were rewritten since, so it may be left "

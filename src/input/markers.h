@@ -15,6 +15,9 @@
 
 namespace sheaf {
 
+// Half of the time between hourly saves.
+inline constexpr int64_t kLongestPauseInASaveNs = 1'800'000'000'000;
+
 // Fails if one of `files` may be of another run than a _SUCCESS or the like in one of `folders` above it, or
 // than the .metadata, _metadata or index among `files`. Sealed files are judged by the times in their seal.
 // A marker is left out if another list in `sums` has all its files, or if a pattern in `skip` matches its

@@ -14,6 +14,7 @@
 #include "input/checkpoint.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
+#include "input/markers.h"
 #include "input/not_data.h"
 #include "input/seal_check.h"
 
@@ -84,6 +85,12 @@ class Sealer {
       if (is_new || differs) first_news_ns = std::min(first_news_ns.value_or(written_ns), written_ns);
       is_next_save |= differs && !before->second.kept;
     }
+    // Long after the seal, any new file or renewed marker is of the next save.
+    const int64_t long_after_ns = *listed_ns + kLongestPauseInASaveNs;
+    is_next_save |= first_news_ns > long_after_ns || std::ranges::any_of(list_.files, [&](const auto& file) {
+                      return SaysFinished(file.first) && earlier->files.contains(file.first) &&
+                             ModifiedNs(file.second) > long_after_ns;
+                    });
     // A job that writes its marker after its seal has yet to renew it.
     std::erase_if(list_.files, [&](const auto& file) {
       const auto before = earlier->files.find(file.first);

@@ -217,6 +217,19 @@ TEST_F(SealTest, ExcusesNoPauseAfterATableOfThePreviousSeal) {
   }
 }
 
+TEST_F(SealTest, AnythingThatIsWrittenLongAfterItBeginsAnotherSave) {
+  for (const char* later : {"_SUCCESS", "c/vectors.npy"}) {
+    fs::remove(Path("SHA256SUMS"));
+    out_.Put("_SUCCESS", "");
+    ASSERT_EQ(Seal(), "");
+    MakeOld("SHA256SUMS");
+    out_.Put(later, PairsNpy("ef")).Put("_SUCCESS", "");
+    ASSERT_EQ(Seal(), "");
+    EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("previous seal")) << later;
+    EXPECT_EQ(Scan(), "");
+  }
+}
+
 TEST_F(SealTest, DoesNotReplaceAListThatShowsALoss) {
   ASSERT_EQ(Seal(), "");
   fs::remove_all(Path("b"));

@@ -148,3 +148,16 @@ def test_a_rank_that_begins_only_after_its_jobs_cancel_cannot_fill_the_rerun(sha
         with begin().part() as late:
             late.write("late", [1], np.ones((1, 4), np.float32))
         must_hold(not rerun.commit(), "the cancelled job's row was published")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a next save that wrote no delta")
+def test_a_delta_may_be_sealed_again_after_another_file_was_rewritten(
+    shared: Cluster, tmp_path: Path
+) -> None:
+    save(tmp_path / "again", new_rows([1]))
+    for value in 1, 2:
+        np.save(tmp_path / "dense.npy", np.full((4, 4), value, np.float32))
+        sheaf.seal(tmp_path)
+    sheaf.publish_files(shared, tmp_path, tables=["again"])
+    refused = is_refused(lambda: sheaf.publish_files(shared, tmp_path, tables=["again"], delta=True))
+    must_hold(not refused, "its own files were taken for leftovers")

@@ -54,6 +54,8 @@ class Models:
         for model, dry_run in itertools.product((self.old, self.new), (True, False)):
             with pytest.raises(sheaf.InvalidArgumentError, match=cause):
                 publish(path, model, dry_run=dry_run, **options)
+        # With nothing before it, it equals a sound save, which must need no flag.
+        publish(path, self.other, dry_run=True, **options)
 
 
 @pytest.fixture
