@@ -35,14 +35,14 @@ def run(*words: object) -> None:
 class Deployment:
     """A local cluster's files and etcd. Its servers are started as a service manager would start them."""
 
-    def __init__(self, folder: Path, old: Path, insecure: bool, unnamed: bool) -> None:
+    def __init__(self, folder: Path, old: Path, insecure: bool, unnamed: bool, founds_unasked: bool) -> None:
         self.cluster = LocalCluster(folder)
         self.client_file = folder / "client.toml"
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         run(old, "cluster", "up", "--dir", folder, *SHAPE, *["--insecure"] * insecure)
         run(old, "cluster", "down", "--dir", folder)
         self.processes = self.cluster.processes()
-        for name in self.processes:
+        for name in self.processes if founds_unasked else ():
             self.cluster.wipe(name)
         if unnamed and not insecure:
             shutil.rmtree(folder / "certs")
@@ -164,10 +164,12 @@ def main() -> int:
     arguments.folder.mkdir(parents=True)
 
     deployment = Deployment(
-        arguments.folder / "cluster", arguments.old, arguments.insecure, arguments.unnamed
+        arguments.folder / "cluster",
+        arguments.old,
+        arguments.insecure,
+        arguments.unnamed,
+        arguments.lower_level,
     )
-    if not arguments.lower_level:
-        run(arguments.old, "init", "--cluster", deployment.client_file)
     if arguments.unnamed and arguments.insecure and arguments.new.parent == PROGRAMS:
         add_name(deployment.client_file)
     # A local cluster also gets a reader of gRPC, which needs TLS.
