@@ -16,7 +16,7 @@ So each assumption was tried again, with one question: is there any evidence tha
 | A node has a leader, or witnesses to ask | It believes no caller in what they could tell it. |
 | One disk answers at one address, and a catalog has it at another | That catalog is a clone's. Before, it took most of the witnesses. |
 | A catalog's ancestors | A leader prefers the descendant, a left-out node marks its answers, and [an unrelated snapshot](bugs/restore-prefers-earlier-clusters-snapshot.md) is refused. |
-| etcd is lost or behind at a cold start | That is [a restore](bugs/delta-lands-on-restored-rows.md), since a power cut leaves etcd as it was. |
+| etcd is lost, behind or [ahead](bugs/delta-lands-when-etcd-is-ahead.md) at a cold start | That is [a restore](bugs/delta-lands-on-restored-rows.md), since a power cut leaves etcd in step. |
 | The leader's clock is ahead of the restored nodes' | [Theirs went back](bugs/restores-with-old-clocks-share-numbers.md). |
 | Most witnesses' wall clocks leap | They may have [resumed from snapshots of memory](bugs/number-reused-memory-snapshot.md). |
 | A folder has segments | [It is not empty](bugs/old-folder-counts-as-empty.md). |
@@ -45,7 +45,7 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | Every clock goes back with the disks, or machines publish before their clocks are set, and a number is given again (`ColdStart.KnownGapClocks…`). | The first start from those disks. Only chance can part them. |
 | A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
 | A node that hears nobody else follows an unstamped clone (`test_restored_copy.py`). It no longer takes others with it. | Its witnesses have moved while it was away. |
-| Nodes whose loss was accepted, and that the command could not reach, vouch for each other. So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
+| Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |
 | Publishing waits for a dead witness after a cold start, which one reboot can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |
@@ -53,3 +53,6 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 
 For the last two, narrowing the rule was considered: an intact etcd, or a witness that has stayed up, might speak for the dead one. But the witness that stayed up may have missed the save,
 and an old etcd looks intact. `ColdStart.EtcdAndADiskOfTheSameMomentAwaitTheWitnessThatKnowsBetter` is that very run.
+
+A model tester then tried to break this table. It showed that [frozen nodes](bugs/frozen-lost-nodes-vouch.md) do not belong in it. It also noted, rightly, that the first two rows are choices: the harmless run could be made to pay,
+with a `--base` or a jump after every power cut. And a running router could tell `init` of the first cluster, which was not built, since routers also outlive a cluster that is erased on purpose.

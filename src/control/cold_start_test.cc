@@ -160,6 +160,13 @@ TEST_F(ColdStart, WithoutEtcdItCountsAsARestore) {
   EXPECT_TRUE(Patch("delta", 1).ok());
 }
 
+TEST_F(ColdStart, SoItDoesIfEtcdHasASaveThatMostWitnessesLack) {
+  const Moment moment = Snapshot();
+  ASSERT_TRUE(Call<KeepVersions>(kKeepVersions, KeepVersions{5}).ok());
+  StartFrom({moment.nodes, etcd.Backup()});
+  EXPECT_THAT(Patch("delta"), NeedsBase());
+}
+
 TEST_F(ColdStart, MachinesThatResumeFromSnapshotsOfTheirMemoryGiveNoNumberAgain) {
   const Moment moment = Snapshot();
   ASSERT_THAT(Publish(Replace("lost")), IsVersion(2));

@@ -458,9 +458,15 @@ Status Proof::ForgetAbsentCluster() {
   return {};
 }
 
-// A power cut leaves etcd as it was. A founding that never came into force has nothing to lose.
+// A power cut leaves etcd in step with the witnesses. A founding that never came into force has nothing to
+// lose.
 bool Proof::MayHaveBeenRestored() const {
-  return IsColdStart() && IsEtcdBehind() &&
+  const auto lacks_etcds_save = [&](const WitnessId& witness) {
+    return IsLiveWitness(term_, *in_etcd_, witness) &&
+           IsNewer(in_etcd_->stamp, term_.fleet.LiveReport(witness.name)->witness.synced.stored);
+  };
+  const bool is_etcd_ahead = in_etcd_ && !HasMajority(*in_etcd_, std::not_fn(lacks_etcds_save));
+  return IsColdStart() && (IsEtcdBehind() || is_etcd_ahead) &&
          (newest_->next_number > 1 || (term_.in_force && !term_.in_force->stamp.cluster.empty()));
 }
 

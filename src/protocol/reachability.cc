@@ -78,7 +78,7 @@ void Reachability::AskMorePeers() {
   awaited_ = std::min(unasked_.size(), kConfirmations - confirmations_ + (kMostSilences * silences_));
   for (size_t left = awaited_; left > 0; --left) {
     const auto drawn = unasked_.begin() + random_.Below(static_cast<uint32_t>(unasked_.size()));
-    const NodeInfo peer = *drawn;
+    const NodeInfo peer = std::move(*drawn);
     unasked_.erase(drawn);
     rpc_.CallMessage<CalledBack>(peer.address, kCallBack, CallBack{address_}, kPeerPatience,
                                  std::bind_front(&Reachability::OnCalledBack, this, peer.name));

@@ -126,7 +126,7 @@ CatalogNews Gossip::Compare(const CatalogNews& news) {
           .checksums = catalogs_.checksums(),
           .disk = witness_.report().synced.disk,
           .in_doubt = IsInDoubt(),
-          .catching_up = catching_up_,
+          .catching_up = IsCatchingUp(),
           .abstains = Abstains(),
           .incarnation = link_.incarnation()};
 }
@@ -148,6 +148,12 @@ bool Gossip::Abstains() const {
   if (!link_.refusal().ok() || HasMetHeir()) return true;
   const Witness::Lead lead = witness_.LeadOver(catalogs_.known());
   return lead.in_nodes || (lead.in_versions && context_.host.LeaseNow() >= link_.lease_end());
+}
+
+// The loss of a node that has been frozen may have been accepted meanwhile, as if it had stopped.
+bool Gossip::IsCatchingUp() const {
+  return catching_up_ ||
+         context_.host.LeaseNow() - round_began_ > kRoundInterval + kCompareTimeout + kAnswerLasts;
 }
 
 bool Gossip::HasPeers() const { return lonely_rounds_ < kMostLonelyRounds && !left_behind(); }
@@ -194,7 +200,7 @@ Gossip::Answers Gossip::AnswersOf(const std::string& name) const {
   if (name == context_.name()) {
     Answers own;
     if (!IsInDoubt())
-      own.Add(witness_.report().synced.disk, context_.host.LeaseNow(), Abstains(), catching_up_);
+      own.Add(witness_.report().synced.disk, context_.host.LeaseNow(), Abstains(), IsCatchingUp());
     return own;
   }
   const auto member = catalogs_.known().members.find(name);
@@ -265,7 +271,8 @@ bool Gossip::MayJoin(const CatalogNews& news) {
 
 void Gossip::BeginRound() {
   leases_.Expire(context_.host.Now());
-  catching_up_ = catching_up_ && context_.host.LeaseNow() >= LeaseEnd();
+  catching_up_ = IsCatchingUp() && context_.host.LeaseNow() >= LeaseEnd();
+  round_began_ = context_.host.LeaseNow();
   if (link_.vouched() && !catalogs_.empty()) {
     compared_ = true;
     outnumbered_by_ = {};

@@ -98,6 +98,7 @@ class Gossip {
   bool HasBetterSources() const;
   bool IsInDoubt() const;
   bool Abstains() const;
+  bool IsCatchingUp() const;
   bool MayTakeFromCaller(const Catalog& offered) const;
   bool HasMetLeaderOf(const CatalogStamp& stamp) const;
   bool HasSeenElsewhere(const DiskAddresses& disks) const;
@@ -120,6 +121,7 @@ class Gossip {
 
   bool compared_ = false;
   bool catching_up_ = true;
+  Time round_began_;  // by LeaseNow()
   uint32_t rounds_ = 0;
   uint32_t lonely_rounds_ = kMostLonelyRounds;  // in a row, in which no peer of its cluster answered
   Time vouched_until_;                          // by LeaseNow()

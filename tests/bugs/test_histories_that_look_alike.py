@@ -1,7 +1,5 @@
 """Each run looks to Sheaf like a harmless one. journal/histories-that-look-alike.md has the pairs."""
 
-import signal
-
 import pytest
 
 from tests.bugs.support import StillBrokenError, must_hold
@@ -58,25 +56,6 @@ def test_a_node_that_was_left_out_does_not_undo_an_unstamped_restore(unstarted: 
     unstarted.up()
     unstarted.await_health()
     must_hold(unstarted.status()["version"] == wanted, unstarted.status()["version"])
-
-
-def test_nodes_whose_loss_was_accepted_mark_their_answers(unstarted: Cluster) -> None:
-    cluster, lost = unstarted, SEATED[1:]
-    cluster.up(*SHAPE)
-    cluster.publish(rows(), "--model", "dropped")
-    cluster.await_health()
-    cluster.freeze(*lost)
-    assert eventually(lambda: cluster.status()["awaited"] == lost)
-    cluster.ask("recover", "--accept-loss", *lost).json()
-    cluster.ask("drop-model", "--force", "dropped").json()
-    cluster.kill(SEATED[0], *cluster.control_plane())
-    cluster.signal(signal.SIGCONT, *lost)
-
-    def is_unmarked() -> bool:
-        reply = cluster.lookup({"t": [1]}, "--model", "dropped")
-        return reply.code == "ok" and not reply.json()["in_doubt"]
-
-    must_hold(not eventually(is_unmarked), "an unmarked answer from the dropped model")
 
 
 def test_an_earlier_clusters_disk_does_not_pass_for_the_last_survivor(unstarted: Cluster) -> None:

@@ -154,6 +154,17 @@ TEST_F(NodeLeaseTest, PeersDoNotLengthenTheLeaseOfANodeThatCannotShowWhatItKnows
   EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
 }
 
+TEST_F(NodeLeaseTest, WitnessesThatWereFrozenVouchOnlyOnceTheyHaveHeardFromAll) {
+  for (const size_t node : {1, 2}) nodes_[node]->life().paused_until = simulator_.now() + kAmpleTime;
+  nodes_[0]->Kill(/*power_cut=*/false);
+  for (Duration time{}; time < 2 * kAmpleTime; time += 50ms) {
+    ASSERT_TRUE(time < kNodeLease || CountUnmarked() == 0);
+    simulator_.RunFor(50ms);
+  }
+  Restart(0);
+  EXPECT_EQ(CountUnmarked(), 3);
+}
+
 TEST_F(NodeLeaseTest, ALeaseEndsWhileTheMachineIsSuspended) {
   Lead();
   network_.Cut("a", "*");

@@ -1,5 +1,6 @@
 // Scripted disasters for whole simulated clusters. The random runs cover the timing; these hold the outcomes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/publisher.h"
@@ -258,6 +259,20 @@ TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilT
     EXPECT_FALSE(Keeps(name, second)) << name;
     EXPECT_EQ(Node(name).agent().Ready().ToString(), "ok");
   }
+}
+
+TEST_P(RecoveryTest, KnownGapNodesThatWereOnlyCutOffVouchAfterTheirLossIsAccepted) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  for (const std::string& lost : {seated[1], seated[2]}) {
+    CutFromControllers(lost);
+    world_->network.Cut(lost, seated[0]);
+    world_->network.Cut(seated[0], lost);
+  }
+  Wait();
+  ASSERT_EQ(Decide({.accept_loss = {seated[1], seated[2]}}).ToString(), "ok");
+  Wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(Node(seated[1]).health())), "MayBeStale");
 }
 
 TEST_P(RecoveryTest, ADraftThatTheLostNodesMayHavePublishedIsNotPublishedAgain) {
