@@ -10,4 +10,4 @@
 
 **Cost.** Appending parts to a sealed table that much later needs `--as-is`.
 
-**Left.** A job that removes the previous seal removes the evidence.
+**Left.** A job that removes the previous seal removes the evidence. Two ranks that fail in turn still pass if the two seals are under 30 minutes apart, as in the tester's script.

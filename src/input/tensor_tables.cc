@@ -106,7 +106,9 @@ std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays, const IsCh
 Status CheckNamesAreClear(std::span<const Tensor> tensors) {
   for (const Tensor& tensor : tensors) {
     const std::string& own = tensor.array.tensor;
-    if (!tensor.named_after_file || own != "embeddings" || tensor.name.table == own) continue;
+    // A number in a file's name may be a step's or a rank's, and would make a new table each time.
+    const bool is_clear = own != "embeddings" && tensor.name.table == WithoutDigits(tensor.name.table);
+    if (!tensor.named_after_file || is_clear || tensor.name.table == own) continue;
     const auto is_its_list = [&](const Tensor& other) {
       return other.name.table == tensor.name.table && IsBareList(other.array);
     };

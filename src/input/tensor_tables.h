@@ -48,7 +48,8 @@ using IsChosenName = std::function<bool(const std::string&)>;
 // that the file is named after, unless it has no IDs and the caller chose the tensor by its own name.
 std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays, const IsChosenName& is_chosen = {});
 
-// For a caller who chose no tables. Fails for a lone "embeddings", which may as well be a table's name.
+// For a caller who chose no tables. Fails for a lone "embeddings", which may as well be a table's name, and
+// for any lone matrix of a numbered file.
 Status CheckNamesAreClear(std::span<const Tensor> tensors);
 
 // Fails if a file named like "model-1-of-4" lacks one of its fellows.

@@ -608,3 +608,10 @@ def test_a_table_that_was_named_after_its_tensor_is_not_left_stale(models: Model
     models.files(tmp_path, tables=["weight"])
     with pytest.raises(sheaf.InvalidArgumentError, match="would go on serving its old rows"):
         models.files(tmp_path)
+
+
+def test_a_step_in_a_files_name_makes_no_table(models: Models, tmp_path: Path) -> None:
+    save_file({"weight": vectors(0)}, tmp_path / "step-100.safetensors")
+    with pytest.raises(sheaf.InvalidArgumentError, match="could be the table"):
+        models.files(tmp_path)
+    assert models.files(tmp_path, tables=["t=weight"])
