@@ -161,3 +161,14 @@ def test_a_delta_may_be_sealed_again_after_another_file_was_rewritten(
     sheaf.publish_files(shared, tmp_path, tables=["again"])
     refused = is_refused(lambda: sheaf.publish_files(shared, tmp_path, tables=["again"], delta=True))
     must_hold(not refused, "its own files were taken for leftovers")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it came after the seal above it")
+def test_an_export_below_an_older_seal_is_restored(shared: Cluster, tmp_path: Path) -> None:
+    save(tmp_path / "tables/user", new_rows([1]))
+    sheaf.seal(tmp_path)
+    where = ("--cluster", shared.folder, "--model", "exported")
+    run(SHEAF, "publish", *where, tmp_path / "tables")
+    run(SHEAF, "export", *where, tmp_path / "backup")
+    refused = is_refused(lambda: sheaf.publish_files(shared, tmp_path / "backup", model="exported"))
+    must_hold(not refused, "a whole export was refused")

@@ -45,6 +45,7 @@ def test_its_image_is_the_one_that_is_built() -> None:
 def test_540_nodes_roll_in_three_steps() -> None:
     rendered = render("shards=180")
     assert rendered.count("replicas: 180") == rendered.count('"safe-to-stop"') == 3
+    assert "helm.sh/hook: post-upgrade,post-rollback" in rendered
 
 
 def test_budgets_name_how_many_pods_must_stay() -> None:
