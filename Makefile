@@ -35,7 +35,7 @@ env:
 tools: env
 	@$(INSTALL) build test lint python java package image
 
-test: test-cpp test-simulations test-python
+test: test-cpp test-simulations test-python test-known-issues
 
 test-cpp: python
 	@$(INSTALL) test
@@ -50,7 +50,7 @@ python: env
 
 test-python: python
 	@$(INSTALL) test
-	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder
+	$(IN_ENV) pytest --numprocesses $(TEST_JOBS) --dist loadgroup --no-loadscope-reorder -m 'not xfail'
 
 test-known-issues: python
 	@$(INSTALL) test
