@@ -1,8 +1,8 @@
 """sheaf.torch.Embeddings, eager and through each of PyTorch's compilers, against PyTorch's own tables."""
 
+import contextlib
 import copy
 import multiprocessing
-import os
 import pickle
 import sys
 import zipfile
@@ -22,7 +22,17 @@ from torch.utils.cpp_extension import include_paths, library_paths
 import sheaf
 from sheaf.torch import Embeddings
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.interfaces.support import DEADLINE_MS, PATIENCE_S, ROOT, Cluster, paused, run
+from tests.checker.service import LocalCluster
+from tests.interfaces.support import (
+    DEADLINE_MS,
+    PATIENCE_S,
+    ROOT,
+    Cluster,
+    paused,
+    run,
+    running_cluster,
+    wait_until,
+)
 
 ROWS, DIM = 50, 8
 # Of three features, for two samples and for three.
@@ -310,20 +320,30 @@ def test_threads_may_share_a_packaged_model_whose_lookups_fail(
     must_hold(run(*command, "shared", 5, cwd=tmp_path) == "4\n", "threads sleep for ever")
 
 
+@pytest.mark.parametrize("way", ["call", "export", "compile"])
 def test_compiling_or_exporting_fixes_the_dimensions(
-    cluster: Cluster, table: str, sparse: Embeddings
+    cluster: Cluster, table: str, sparse: Embeddings, way: str
 ) -> None:
+    def compiled(model: Embeddings) -> Any:
+        return torch.compile(model, backend="aot_eager", fullgraph=True)
+
     torch.compiler.reset()
     publish(cluster, table)
-    compiled, other = torch.compile(sparse, backend="aot_eager", fullgraph=True), pickled(sparse)
-    exported(other)
-    compiled(*BATCH)
+    unused = pickled(sparse)
+    used = compiled(sparse) if way == "compile" else sparse
+    if way == "export":
+        exported(used)
+    else:
+        used(*BATCH)
     sheaf.publish(cluster, {table: (torch.arange(ROWS), torch.ones(ROWS, 4))}, allow_reshape=True)
-    for model in compiled, other, pickled(sparse):
+    fixed, free = [used, pickled(sparse)], [Embeddings(cluster, features(table), deadline_ms=DEADLINE_MS)]
+    # Equal modules must share a compiled graph, since PyTorch allows few.
+    (fixed if way == "compile" else free).insert(0, compiled(unused))
+    for model in fixed:
         with pytest.raises(RuntimeError, match=f"made for {DIM}"):
             model(*OTHER_BATCH)
-    new = Embeddings(cluster, features(table), deadline_ms=DEADLINE_MS)
-    assert torch.compile(new, backend="aot_eager", fullgraph=True)(*BATCH).embeddings["seen"].shape == (2, 4)
+    for model in free:
+        assert compiled(model)(*BATCH).embeddings["seen"].shape == (2, 4)
 
 
 def test_any_number_of_equal_modules_can_be_compiled(cluster: Cluster, table: str) -> None:
@@ -386,17 +406,34 @@ def test_lengths_that_show_unequal_batches_are_refused(
 
 
 def test_all_names_of_a_cluster_share_a_client_and_so_a_floor(
-    cluster: Cluster, table: str, sparse: Embeddings, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    publish(cluster, table)
-    sparse(*BATCH)
-    threads = set(os.listdir("/proc/self/task"))
-    (tmp_path / "link").symlink_to(cluster.folder)
-    monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("SHEAF_CLUSTER", "link")
-    for name in None, "link", cluster.folder / "client.toml":
-        Embeddings(name, features(table), deadline_ms=DEADLINE_MS)(*BATCH)
-    assert set(os.listdir("/proc/self/task")) <= threads
+    """One name reads version 2. Then only a node that missed it is left."""
+
+    def read(name: Path | str | None, deadline_ms: float = DEADLINE_MS) -> int:
+        return version_read_by(Embeddings(name, features("t"), deadline_ms=deadline_ms, dims={"t": DIM}))
+
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0, "--no-cache") as own:
+        commands = LocalCluster(own.folder)
+        publish(own, "t")
+        wait_until(lambda: own.status()["under_replicated"] == 0)
+        commands.kill("shard-0-0")
+        publish(own, "t")
+        assert read(own.folder) == 2
+        commands.kill(*commands.processes())
+        commands.start("shard-0-0")
+        wait_until(lambda: commands.ask("lookup", "t=1").code == "ok")
+        (tmp_path / "link").symlink_to(own.folder)
+        monkeypatch.chdir(tmp_path)
+        monkeypatch.setenv("SHEAF_CLUSTER", "link")
+        names = None, "link", own.folder / "client.toml"
+        for name in names:
+            with pytest.raises(RuntimeError, match=r"sheaf: (version_unavailable|unavailable|deadline)"):
+                read(name, deadline_ms=1000)
+        for name in names:
+            sheaf.torch.disconnect()
+            assert read(name) == 1
+        sheaf.torch.disconnect()
 
 
 def test_a_link_that_has_moved_does_not_lend_its_client(cluster: Cluster, table: str, tmp_path: Path) -> None:
@@ -412,15 +449,31 @@ def test_a_link_that_has_moved_does_not_lend_its_client(cluster: Cluster, table:
     sheaf.torch.disconnect()
 
 
+def view_threads() -> set[str]:
+    """Each client starts one as it connects."""
+    found = set()
+    for thread in Path("/proc/self/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (thread / "comm").read_text() == "sheaf-view\n":
+                found.add(thread.name)
+    return found
+
+
 def test_the_clients_of_dropped_models_are_closed(cluster: Cluster, table: str) -> None:
-    modules, threads = [], []
-    for day in range(12):
-        publish(cluster, table, model=f"daily-{day}")
-        modules.append(Embeddings(cluster, features(table), model=f"daily-{day}", deadline_ms=DEADLINE_MS))
+    modules: list[Embeddings] = []
+
+    def serve_for_a_day() -> set[str]:
+        publish(cluster, table, model=(model := f"daily-{len(modules)}"))
+        modules.append(Embeddings(cluster, features(table), model=model, deadline_ms=DEADLINE_MS))
+        before = view_threads()
         modules[-1](*BATCH)
-        threads.append(len(os.listdir("/proc/self/task")))
-        sheaf.drop_model(cluster, f"daily-{day}", force=True)
-    assert threads[-1] < threads[2] + 9
+        started = view_threads() - before
+        sheaf.drop_model(cluster, model, force=True)
+        assert started
+        return started
+
+    first_days = set.union(*(serve_for_a_day() for _ in range(3)))
+    wait_until(lambda: serve_for_a_day() and not first_days & view_threads())
     publish(cluster, table, model="daily-0")
     with pytest.raises(RuntimeError, match="dropped"):
         modules[0](*BATCH)
