@@ -117,7 +117,9 @@ Result<std::optional<Arguments>> StartWithoutPeers(const LocalCluster& cluster, 
     case EtcdStart::kResume:
       return std::optional(Arguments{});
     case EtcdStart::kResumeAlone:
-      return std::optional(Arguments{"--force-new-cluster"});
+      // This cuts the log short, though the store may have applied the rest. With a snapshot at once, those
+      // that rejoin get the store and not the log.
+      return std::optional(Arguments{"--force-new-cluster", "--snapshot-count=8"});
     case EtcdStart::kRejoin:
       return std::optional<Arguments>();
     case EtcdStart::kFound:
