@@ -54,6 +54,11 @@ constexpr std::array<std::pair<uint16_t, Rights>, 20> kRoutes = {{
 
 int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
 
+bool AsksForRebalance(const Bytes& payload) {
+  const Result<BeginDraft> request = Decode<BeginDraft>(payload);
+  return request.ok() && request->kind == DraftKind::kRebalance;
+}
+
 // A leader with no catalog knows neither the witnesses nor which shards have rows.
 size_t CountAwaited(const ClusterStatus& status) {
   if (!status.cluster.empty()) return status.recovery.awaited.size();
@@ -83,6 +88,8 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
       if (type == kBeginRebalance && (responder.rights() & kPublishRight) == 0)
         return responder.Fail({Code::kPermissionDenied, "a rebalance needs the publish right too"});
+      if (type == kBeginDraft && (responder.rights() & kAdminRight) == 0 && AsksForRebalance(payload))
+        return responder.Fail({Code::kPermissionDenied, "a rebalance, or its plan, needs the admin right"});
       if (type != kBeginDraft && type != kBeginRebalance) return Handle(type, payload, responder);
       SampleTraffic([this, type, payload, responder] { Handle(type, payload, responder); });
     });

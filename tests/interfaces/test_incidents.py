@@ -114,6 +114,14 @@ def test_failures_that_no_server_causes_are_listed_too(cluster: Cluster, tmp_pat
     assert await_caller(cluster, "127.0.0.1")["last_error"]["code"] == "permission_denied"
 
 
+@pytest.mark.parametrize("command", ["explain t=1", "plan"])
+def test_a_publisher_is_told_that_it_lacks_the_right(cluster: Cluster, command: str) -> None:
+    config = config_for(cluster, f"no-{command.split()[0]}", "publish")
+    refused = subprocess.run([SHEAF, *command.split(), "--cluster", config], capture_output=True, text=True)
+    assert "permission_denied" in refused.stderr
+    ask(cluster, *command.split())
+
+
 def test_sighup_ends_no_server(cluster: Cluster) -> None:
     before = cluster.processes()
     for process in before:

@@ -94,6 +94,11 @@ Status RunExplain(const ExplainFlags& flags) {
     }
   }
   const std::vector<NodeProbe::Reply> replies = probe->Ask(manifest, questions);
+  if (!AnyAnswered(replies)) {
+    for (const NodeProbe::Reply& reply : replies) {
+      if (reply.status().code() == Code::kPermissionDenied) return reply.status();
+    }
+  }
   if (probe->in_doubt()) std::cerr << DoubtNotice(manifest.number) << '\n';
   Print(flags, manifest, probe->in_doubt(), manifest.tables[*table], id, questions, replies);
   if (!AnyAnswered(replies)) return Error(Code::kUnavailable, "no replica answered");
