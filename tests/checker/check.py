@@ -10,6 +10,7 @@ from tests.checker.history import History
 from tests.checker.obligations import Obligations
 from tests.checker.record import Record, clock_text
 from tests.checker.retention import check_retention
+from tests.checker.service import PATIENCE_S
 from tests.checker.verdict import Verdict
 
 
@@ -37,6 +38,9 @@ def check(folders: Sequence[Path], limits: Limits) -> Verdict:
         verdict.figures[f"drills: {drill['name']}"] += 1
     for operation in record.events["operated"]:
         verdict.figures[f"operations: {operation['name']}"] += 1
+        took_s = operation["time"] - operation["start"]
+        if operation["name"] == "rolling restart" and took_s > PATIENCE_S and not limits.busy:
+            verdict.violation("operates", f"a rolling restart took {took_s:.0f} s")
     for sabotage in record.events["sabotage"]:
         verdict.figures[f"publishers sabotaged: {sabotage['how']}"] += 1
     verdict.figures["stalls of the machine"] = len(obligations.seen_stalls)

@@ -190,6 +190,16 @@ def test_a_live_operation_excuses_no_lookup(sketch: Sketch) -> None:
     assert sketch.broken() == {"available"}
 
 
+@pytest.mark.parametrize(
+    ("took_s", "busy", "slow"), [(110, False, False), (130, False, True), (130, True, False)]
+)
+def test_a_whole_rolling_restart_has_one_commands_time(
+    sketch: Sketch, took_s: int, busy: bool, slow: bool
+) -> None:
+    sketch.log.add("operated", time=10 + took_s, name="rolling restart", start=10)
+    assert ("operates" in sketch.judge(busy=busy).broken) == slow
+
+
 @pytest.mark.parametrize(("took", "late"), [(3.5, False), (4.1, True)])
 def test_no_fault_of_a_server_excuses_a_late_end(sketch: Sketch, took: float, late: bool) -> None:
     sketch.fault(10, 30, *NODES)

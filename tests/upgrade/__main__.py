@@ -29,6 +29,7 @@ RUNS = {
     "last-nodes-first": Run("--order shard router controller", release=LAST_RELEASE),
     "last-controllers-first": Run("--order controller router shard --insecure", release=LAST_RELEASE),
     "last-shuffled": Run("--seed 10 --elections", release=LAST_RELEASE),
+    "last-local-founding": Run("--seed 5 --local-founding", release=LAST_RELEASE),
     "last-clients-first": Run("--seed 3", todays_clients=True, release=LAST_RELEASE),
     "nodes-first": Run("--order shard router controller"),
     "controllers-first": Run("--order controller router shard --insecure"),

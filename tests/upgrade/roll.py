@@ -35,14 +35,14 @@ def run(*words: object) -> None:
 class Deployment:
     """A local cluster's files and etcd. Its servers are started as a service manager would start them."""
 
-    def __init__(self, folder: Path, old: Path, insecure: bool, unnamed: bool, founds_unasked: bool) -> None:
+    def __init__(self, folder: Path, old: Path, insecure: bool, unnamed: bool, keeps_founding: bool) -> None:
         self.cluster = LocalCluster(folder)
         self.client_file = folder / "client.toml"
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         run(old, "cluster", "up", "--dir", folder, *SHAPE, *["--insecure"] * insecure)
         run(old, "cluster", "down", "--dir", folder)
         self.processes = self.cluster.processes()
-        for name in self.processes if founds_unasked else ():
+        for name in () if keeps_founding else self.processes:
             self.cluster.wipe(name)
         if unnamed and not insecure:
             shutil.rmtree(folder / "certs")
@@ -153,6 +153,7 @@ def main() -> int:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--old", type=Path, required=True, help="an earlier release's sheaf")
     parser.add_argument("--lower-level", action="store_true", help="it has one, and founds clusters unasked")
+    parser.add_argument("--local-founding", action="store_true", help="keep that of `cluster up`")
     parser.add_argument("--new", type=Path, required=True)
     parser.add_argument("--order", nargs=len(ROLES), choices=ROLES, help="by default, the roles are mixed")
     parser.add_argument("--seed", type=int, default=1)
@@ -168,7 +169,7 @@ def main() -> int:
         arguments.old,
         arguments.insecure,
         arguments.unnamed,
-        arguments.lower_level,
+        arguments.local_founding,
     )
     if arguments.unnamed and arguments.insecure and arguments.new.parent == PROGRAMS:
         add_name(deployment.client_file)
@@ -176,6 +177,9 @@ def main() -> int:
     service = Service(deployment.client_file) if arguments.insecure else deployment.cluster
     options = Options(arguments.folder, seed=arguments.seed, rollouts=True)
     clients = Clients(service, options)
+    if not (arguments.lower_level or arguments.local_founding):
+        run(arguments.old, "init", "--cluster", deployment.client_file)
+        clients.log.add("init", version=service.ask("recover").json()["next_version"])
     assert eventually(lambda: all(map(deployment.is_ready, deployment.servers)))
     clients.publish_in_calm()
     with clients.reading():
