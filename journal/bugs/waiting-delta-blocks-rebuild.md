@@ -6,11 +6,8 @@ publisher was killed. A whole publish, which needs no base and would have given 
 **Cause.** The [fix for `undrain`](undrain-stops-rollbacks.md) counted a replica that is fetching the base as working, so the draft lived for
 up to an hour. A new draft waits for a committing one that shares a table, and for any committing rollback.
 
-**Fix.** That part is undone: the draft fails after 10 s, as before. Its message now names repair among the causes.
+**First fix.** That part was undone, so the draft failed after 10 s. But then [no delta or rollback worked during such a repair](repair-of-second-copy-stops-deltas.md).
 
-**Not chosen.** Letting a rebuild begin beside a committing draft, or failing that draft once another queues. Both add rules to admission, for a wait that the
-`undrain` case does not need.
+**Fix.** The draft waits, and fails once a draft that needs no base queues behind it.
 
-**Test.** `Durability.ADeltaWhoseSecondReplicaIsInALongRepairFailsAndLetsARebuildBegin`, which replaces the test of the wait.
-
-**Cost.** Such a delta or rollback must be tried again after the repair.
+**Test.** `SecondCopy.ItGivesWayToARebuildOfEveryTable`.

@@ -105,6 +105,23 @@ bool DurabilityWatch::HasStalled(const Term& term, const DraftRecord& draft, con
          std::max(kLongestStall, 4 * (quorum_at_.value_or(term.now()) - started_));
 }
 
+// Whether the holder is fetching the base, and the draft may wait for that to get one of its first two
+// copies.
+bool DurabilityWatch::MayAwaitBase(const Term& term, const DraftRecord& draft, const std::string& name,
+                                   uint32_t shard) const {
+  const VersionRecord* base = term.catalog.FindVersion(draft.base);
+  if (base == nullptr || !Lists(base->holders[shard], name) || term.fleet.Holds(name, draft.base, shard) ||
+      !HasOrIsGetting(term, name, *base, shard)) {
+    return false;
+  }
+  const uint32_t sources = CountHeld(term, *base, shard);
+  if (!Lists(term.catalog.replicas[shard], name))
+    return Lists(draft.holders[shard], name) && sources >= Quorum(term.catalog);
+  const CopyReport* copy = term.fleet.FindCopy(name, draft.base, shard);
+  return !gives_way_ && draft.candidate->shard_checksums.empty() && sources > 0 && copy != nullptr &&
+         copy->progress;
+}
+
 // A listed node would go on trying, and stay unready.
 void DurabilityWatch::UnlistFailedStandIns(Term& term, DraftRecord& draft, uint32_t shard) {
   std::vector<std::string>& holders = draft.candidate->holders[shard];
@@ -130,13 +147,6 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
                                                             uint32_t shard) const {
   const VersionRecord& candidate = *draft.candidate;
   const std::vector<std::string> replicas = ActingReplicas(term.catalog, candidate.holders[shard], shard);
-  // Otherwise the draft fails, so that it does not hold up the rebuild that would give the shard its copies.
-  const auto may_await_base = [&](const std::string& name) {
-    const VersionRecord* base = term.catalog.FindVersion(draft.base);
-    return base != nullptr && Lists(draft.holders[shard], name) && Lists(base->holders[shard], name) &&
-           !Lists(term.catalog.replicas[shard], name) && !term.fleet.Holds(name, draft.base, shard) &&
-           HasOrIsGetting(term, name, *base, shard) && CountHeld(term, *base, shard) >= Quorum(term.catalog);
-  };
   Tally tally;
   std::vector<Failure> failures;
   std::vector<std::string> held;
@@ -159,7 +169,7 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
-    if (!sick && (state == CopyState::kWorking || may_await_base(name))) {
+    if (!sick && (state == CopyState::kWorking || MayAwaitBase(term, draft, name, shard))) {
       possible.push_back(name);
       if (copy != nullptr) under_way.push_back(name);
     }

@@ -19,7 +19,7 @@ namespace sheaf {
 //   - it has as many copies as the shard has replicas, unless no node is advancing towards one or will try.
 // It also waits for a replica whose repair has been outrun, since only commits can keep that from ending.
 // Rollbacks and promotions add no rows, and a candidate with its number holds up every model, so those wait
-// for half a minute at most.
+// for a third copy for half a minute at most.
 // Only reports from running processes count, so an acknowledgement lapses when its node restarts or falls
 // silent.
 class DurabilityWatch {
@@ -33,6 +33,9 @@ class DurabilityWatch {
   // For the same draft's next candidate. Nodes that failed at this one are not asked again.
   void Restart(Time now);
 
+  // A draft that needs no base is queued. So this one awaits no repair for its second copy.
+  void GiveWay() { gives_way_ = true; }
+
   // What the last Check was waiting for.
   const std::string& detail() const { return detail_; }
 
@@ -41,6 +44,8 @@ class DurabilityWatch {
 
   void DiscountGap(Time now);
   bool HasStalled(const Term& term, const DraftRecord& draft, const std::string& name, uint32_t shard) const;
+  bool MayAwaitBase(const Term& term, const DraftRecord& draft, const std::string& name,
+                    uint32_t shard) const;
   void UnlistFailedStandIns(Term& term, DraftRecord& draft, uint32_t shard);
   Result<Tally> CountCopies(const Term& term, const DraftRecord& draft, uint32_t shard) const;
   Status CheckHope(const Term& term, const std::vector<Tally>& tallies, Duration& hopeless_for);
@@ -61,6 +66,7 @@ class DurabilityWatch {
   std::map<uint32_t, std::set<std::string>> unlisted_;  // the stand-ins that failed, by shard
   std::map<uint32_t, uint32_t> stalls_;                 // how many of those stalled
   std::map<uint32_t, Time> sought_in_vain_;             // when no node was found to stand in, by shard
+  bool gives_way_ = false;
   std::string detail_;
 };
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -127,6 +125,61 @@ TEST(Durability, ASecondSealAwaitsAThirdCopyUnlessTheFirstDidSoInVain) {
     spare.stalled = true;
     cluster.Run(in_vain ? 5s : 20s);
     EXPECT_EQ(cluster.Retained().back(), in_vain ? 4 : 3);
+  }
+}
+
+TEST(Durability, ASecondSealAfterADeltaToAnotherTableAwaitsAThirdCopy) {
+  Cluster cluster;
+  FakeNode& spare = cluster.AddSlowSpare("spare");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(5s);
+  const DraftRef whole = cluster.CommitFor(Cluster::Replace("whole"), 1s);
+  spare.lost = {cluster.Saved().FindDraft(whole.id)->candidate->manifest.identity};
+  spare.stalled = false;
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  spare.lost.clear();
+  cluster.RunUntil([&] { return cluster.Saved().FindDraft(whole.id)->state == DraftState::kProposed; });
+  spare.stalled = true;
+  cluster.Run(20s);
+  EXPECT_EQ(cluster.Retained().back(), 3);
+  spare.stalled = false;
+  ASSERT_THAT(cluster.Commit(whole), IsVersion(4));
+  EXPECT_TRUE(cluster.Holds("spare", 4, 0));
+}
+
+TEST(Durability, ASecondSealAfterADeltaAsksNoStandInThatFailedTheFirst) {
+  Cluster cluster;
+  cluster.AddSlowSpare("spare");
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(5s);
+  cluster.CommitFor(Cluster::Delta(), 1s);
+  cluster.CommitFor(Cluster::Replace("whole"), 0s);
+  cluster.RunUntil([&] { return cluster.Retained().back() >= 3; });
+  cluster.Run(5s);
+  EXPECT_EQ(cluster.Retained().back(), 4);
+}
+
+TEST(Durability, DeltasStayWithTheNodeThatIsMakingTheThirdCopyAndThenWaitNoMore) {
+  for (const std::string name : {"spare", "s0r2"}) {
+    Cluster cluster;
+    cluster.nodes["s0r2"].running = false;
+    FakeNode& third = cluster.AddSlowSpare(name);
+    third.advances = true;
+    cluster.Run(5s);
+    BeginDraft delta = Cluster::Delta();
+    const DraftRef first = cluster.CommitFor(delta, 1s);
+    cluster.AddNode("another");
+    cluster.Run(10s);
+    third.stalled = false;
+    ASSERT_THAT(cluster.Commit(first), IsVersion(3));
+    for (uint64_t number = 4; number < 7; ++number) {
+      const Time start = cluster.now;
+      delta.key = Cat("delta", number);
+      ASSERT_THAT(cluster.Publish(delta), IsVersion(number));
+      EXPECT_LT(cluster.now - start, 500ms);
+      EXPECT_EQ(cluster.Saved().Current()->holders[0].back(), name);
+    }
+    EXPECT_EQ(cluster.nodes["another"].copies_made, 0);
   }
 }
 
@@ -285,6 +338,52 @@ TEST(Durability, ARepairThatKeepsKillingItsNodeHasStalled) {
   EXPECT_THAT(cluster.Retained(), Contains(3));
 }
 
+void FailDisk(FakeNode& node, Duration time) {
+  node.refusal = {Code::kIoError, "input/output error"};
+  node.disk_failing_for = time;
+}
+
+TEST(FailedDisks, TwoOfAShardLoseTheirSeats) {
+  Cluster cluster;
+  for (const char* name : {"x", "y"}) cluster.AddNode(name);
+  cluster.Run(1s);
+  for (const Duration time : {Duration(1s), Duration(1h)}) {
+    EXPECT_THAT(cluster.Saved().replicas[0], testing::ElementsAre("s0r0", "s0r1", "s0r2"));
+    for (const char* name : {"s0r0", "s0r1"}) FailDisk(cluster.nodes[name], time);
+    cluster.Run(10s);
+  }
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::UnorderedElementsAre("x", "y", "s0r2"));
+  EXPECT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+}
+
+TEST(FailedDisks, WithNoSpareTheCopyIsParkedOnceAndInherited) {
+  TestCluster cluster(2);
+  ASSERT_THAT(cluster.Publish(Cluster::Replace("one", {"b"})), IsVersion(1));
+  FailDisk(cluster.nodes["s0r0"], 1h);
+  cluster.Run(10s);
+  const std::vector<std::string> holders = cluster.Saved().Current()->holders[0];
+  ASSERT_THAT(holders, testing::SizeIs(4));
+  const uint64_t copies_made = cluster.nodes[holders.back()].copies_made;
+  cluster.Run(1min);
+  EXPECT_TRUE(cluster.Holds(holders.back(), 1, 0));
+  EXPECT_EQ(cluster.nodes[holders.back()].copies_made, copies_made);
+  const DraftRef draft = *cluster.Write(Cluster::Delta());
+  EXPECT_EQ(cluster.Saved().FindDraft(draft.id)->holders[0], holders);
+}
+
+TEST(FailedDisks, NoOtherCopyIsReleasedOnTheWordOfOne) {
+  Cluster cluster;
+  FakeNode& successor = cluster.AddSlowSpare("spare");
+  cluster.DrainAndUndrain({"s0r0"});
+  FailDisk(cluster.nodes["s0r1"], 1s);
+  successor.stalled = false;
+  cluster.Run(20s);
+  EXPECT_TRUE(cluster.Holds("s0r0", 2, 0));
+  cluster.nodes["s0r1"].refusal = {};
+  cluster.Run(5s);
+  EXPECT_FALSE(cluster.Holds("s0r0", 2, 0));
+}
+
 TEST(Handover, StandInsThatStallDoNotPileUp) {
   TestCluster cluster(4);
   ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
@@ -294,19 +393,66 @@ TEST(Handover, StandInsThatStallDoNotPileUp) {
   EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::SizeIs(4));
 }
 
-// Open: journal/bugs/waiting-delta-blocks-rebuild.md.
-TEST(Durability, KnownGapADeltaSucceedsOnceItsSecondReplicaHasBeenRepaired) {
-  Cluster cluster;
-  FakeNode& repairer = cluster.nodes["s0r1"];
-  repairer.stalled = repairer.repairing = repairer.advances = true;
-  cluster.nodes["s0r2"].running = false;
-  const DraftRef draft = cluster.CommitFor(Cluster::Delta(), 1s);
-  repairer.lost = {cluster.Saved().FindDraft(draft.id)->candidate->manifest.identity};
-  cluster.Run(20s);
-  repairer.lost.clear();
-  repairer.stalled = false;
-  const bool succeeded = cluster.Commit(draft).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(succeeded), "succeeded");
+// One replica is dead, and another is fetching the shard from the third.
+struct LastCopy : Cluster {
+  LastCopy() {
+    nodes["s0r2"].running = false;
+    repairer.copies.clear();
+    repairer.stalled = repairer.repairing = repairer.advances = true;
+    Run(3s);
+  }
+
+  DraftRef Await(const BeginDraft& request, Duration time) {
+    const DraftRef draft = CommitFor(request, 1s);
+    repairer.lost = {Saved().FindDraft(draft.id)->candidate->manifest.identity};
+    Run(time);
+    return draft;
+  }
+
+  FakeNode& repairer = nodes["s0r1"];
+};
+
+TEST(SecondCopy, ADeltaOrARollbackWaitsForARepairThatAdvances) {
+  for (const BeginDraft& request : {Cluster::Delta(), Cluster::Rollback("back", 1)}) {
+    LastCopy cluster;
+    const DraftRef draft = cluster.Await(request, 2min);
+    EXPECT_FALSE(cluster.Write(Cluster::Replace("needs-the-base-too", {"b"})).ok());
+    cluster.Run(1min);
+    EXPECT_EQ(cluster.Retained().back(), 2);
+    cluster.repairer.lost.clear();
+    cluster.repairer.stalled = false;
+    EXPECT_THAT(cluster.Commit(draft), IsVersion(3));
+  }
+}
+
+TEST(SecondCopy, ItGivesWayToARebuildOfEveryTable) {
+  for (const BeginDraft& request : {Cluster::Delta(), Cluster::Rollback("back", 1)}) {
+    LastCopy cluster;
+    const DraftRef draft = cluster.Await(request, 20s);
+    const BeginDraft rebuild = Cluster::Replace("whole", {"a", "b"});
+    EXPECT_FALSE(cluster.Write(rebuild).ok());
+    cluster.Run(12s);
+    EXPECT_TRUE(cluster.Write(rebuild).ok());
+    EXPECT_THAT(cluster.Commit(draft), FailsWith(Code::kUnavailable, "still being repaired"));
+  }
+}
+
+TEST(SecondCopy, ItFailsIfTheRepairStallsOrCountsNoProgress) {
+  for (const auto flag : {&FakeNode::advances, &FakeNode::counts_progress}) {
+    LastCopy cluster;
+    cluster.repairer.*flag = false;
+    cluster.Await(Cluster::Delta(), 45s);
+    EXPECT_THAT(cluster.Saved().drafts, testing::IsEmpty());
+  }
+}
+
+TEST(SecondCopy, ItFailsIfTheLastSourceLosesTheBase) {
+  LastCopy cluster;
+  cluster.Await(Cluster::Delta(), 5s);
+  const Catalog saved = cluster.Saved();
+  cluster.nodes["s0r0"].lost = {saved.Current()->manifest.identity, *cluster.repairer.lost.begin()};
+  cluster.Run(15s);
+  EXPECT_THAT(cluster.Saved().drafts, testing::IsEmpty());
 }
 
 TEST(Durability, AStandInThatCountsNoProgressIsLeftToFinishAndNoOtherIsAsked) {

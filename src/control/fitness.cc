@@ -72,6 +72,12 @@ bool HasSickDisk(const Term& term, const std::string& name) {
   return report != nullptr && !report->disk_failure.ok();
 }
 
+bool HasLostDisk(const Term& term, const std::string& name) {
+  const Heartbeat* report = term.fleet.LiveReport(name);
+  return report != nullptr && report->disk_failure.code() == Code::kIoError &&
+         report->disk_failing_for > term.options.replace_after;
+}
+
 void DropForeignStrays(const Uid& founding, ControllerNote& note) {
   for (const auto& [name, theirs] : note.foundings) {
     if (!founding.empty() && theirs != founding) std::erase(note.strays, name);

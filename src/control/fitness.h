@@ -18,6 +18,9 @@ std::map<std::string, std::vector<std::string>> FindTroubles(const Term& term);
 
 // Whether a live node's disk is full or failing.
 bool HasSickDisk(const Term& term, const std::string& name);
+// Whether it has been failing, and is not merely full, for as long as a node may be silent. Then the node's
+// copies are only in its memory: they can be sent, but count for nothing.
+bool HasLostDisk(const Term& term, const std::string& name);
 
 // Why another controller would lead better, if one would.
 std::optional<std::string> WhyMakeWay(const Term& term, bool has_proof, bool save_is_undelivered);

@@ -24,7 +24,7 @@ bool LastHeld(const Term& term, const std::string& name, const VersionRecord& ve
 
 bool HasOrIsGetting(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard) {
   const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
-  if (copy != nullptr && copy->state == CopyState::kHeld) return true;
+  if (copy != nullptr && copy->state == CopyState::kHeld) return !HasLostDisk(term, name);
   const Duration stalled_for = term.headway.StalledFor(name, shard, version.manifest.model);
   if (copy == nullptr)  // It may be loading its disk.
     return term.fleet.IsExpected(name) && stalled_for <= std::max(term.options.replace_after, kLongestStall);
@@ -94,7 +94,7 @@ Holders ChooseHolders(const Term& term, const Catalog& catalog, const DraftRecor
     };
     if (const VersionRecord* current = ForerunnerOf(catalog, draft, shard)) {
       const auto holds = [&](const std::string& name) {
-        return term.fleet.Holds(name, current->manifest.identity, shard);
+        return term.fleet.Holds(name, current->manifest.identity, shard) && !HasLostDisk(term, name);
       };
       // One that has yet to report the current version, or is fetching it, is further on than a new one.
       std::vector<std::string> heirs = current->holders[shard];

@@ -13,7 +13,7 @@ namespace sheaf {
 uint32_t CountHeld(const Term& term, const VersionRecord& version, uint32_t shard);
 // By the node's last report, however old.
 bool LastHeld(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard);
-// Whether a holder has the copy, or else is expected and has neither refused it nor stalled.
+// Whether a holder has the copy on a disk, or else is expected and has neither refused it nor stalled.
 bool HasOrIsGetting(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard);
 
 // The copies that a draining node's successor has yet to fetch. The node itself may hold none of them, if it

@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "control/fitness.h"
 #include "control/history.h"
 #include "control/holders.h"
 #include "control/placement.h"
@@ -114,14 +115,15 @@ void FitSeatsToPlans(Catalog& catalog) {
 // Whether every replica of the shard is up and has the version, by a report that follows the newest saved
 // catalog. An older report could be of a copy that its node has since been told to delete. The seats must be
 // the saved ones too, since a save that is under way may release a node that has just been seated again.
-// A reserved replica counts as stopped.
+// A reserved replica counts as stopped, and one with a failing disk may have the copy only in memory.
 bool ReplicasHold(const Term& term, const Uid& identity, uint32_t shard) {
   const VersionRecord* saved = term.saved ? term.saved->FindVersion(identity) : nullptr;
   if (saved == nullptr || term.saved->replicas[shard] != term.catalog.replicas[shard]) return false;
   return std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
     return Lists(saved->holders[shard], name) && term.fleet.Holds(name, identity, shard) &&
            term.fleet.LiveReport(name)->known == term.saved->stamp && term.reach.Answers(name, term.fleet) &&
-           !IsStoringSeat(term, name) && !term.catalog.reservations.contains(name);
+           !IsStoringSeat(term, name) && !term.catalog.reservations.contains(name) &&
+           term.fleet.LiveReport(name)->disk_failure.code() != Code::kIoError;
   });
 }
 
@@ -218,14 +220,14 @@ std::set<std::string> NodesWithDuties(const Catalog& catalog) {
 void AddStandIn(const Term& term, Catalog& catalog, const Holders& holders, uint32_t shard,
                 std::set<std::string>& idle) {
   const auto is_present = [&](const std::string& name) {
-    return term.fleet.SilentFor(name) <= term.options.replace_after;
+    return term.fleet.SilentFor(name) <= term.options.replace_after && !HasLostDisk(term, name);
   };
   if (CountNodes(holders[shard], is_present) >= catalog.replica_count ||
       std::ranges::none_of(holders[shard], UpNodes(term))) {
     return;
   }
   const auto is_free = [&](const std::string& name) {
-    return Lists(holders[shard], name) ? term.fleet.IsUp(name)
+    return Lists(holders[shard], name) ? term.fleet.IsUp(name) && is_present(name)
                                        : idle.contains(name) && IsFitFor(term, catalog, name, shard);
   };
   if (std::ranges::none_of(idle, is_free)) return;

@@ -169,7 +169,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
     status.traffic = PlanningTraffic(term_, request, draft);
     status.predecessor = draft.terms.predecessor;
     status.ticket = term_.NewTicket();
-    if (!request.dry_run) waiting_[{request.model, request.key}] = term_.now();
+    if (!request.dry_run) NoteWaiter(draft);
     return std::optional(std::move(status));
   }
   draft.is_rerun = BaseOfFirstTry(term_.catalog, draft).has_value();
@@ -179,6 +179,16 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
   ProgressOf(opened).opens.emplace(opened.part_count);
   term_.Log("began ", DraftKindName(request.kind), ' ', id, " with key ", request.key);
   return std::optional<DraftStatus>();
+}
+
+// One that needs no base gives a shard its copies without any repair, so it is not kept waiting for one.
+void Publication::NoteWaiter(const DraftRecord& waiter) {
+  waiting_[{waiter.model, waiter.key}] = term_.now();
+  const Result<Composition> composed = Compose(term_.catalog, waiter);
+  if (!composed.ok() || !composed->base.empty()) return;
+  for (const DraftRecord& draft : term_.catalog.drafts) {
+    if (auto& watch = ProgressOf(draft).watch; watch && draft.model == waiter.model) watch->GiveWay();
+  }
 }
 
 void Publication::Touch(const DraftRef& ref, std::optional<uint32_t> opens_part) {

@@ -67,6 +67,7 @@ class Publication {
 
   Progress& ProgressOf(const DraftRecord& draft);
   DraftRecord* FindOpen(const DraftRef& ref);
+  void NoteWaiter(const DraftRecord& waiter);
 
   // Each returns why the draft must be aborted, or else ok. Publish ends the draft.
   Status Advance(DraftRecord& draft);

@@ -247,18 +247,19 @@ TEST(Publication, OneReplicaThatIsShortOfMemoryIsLeftBehindAndItsCopyParked) {
 }
 
 TEST(Publication, ADrainingReplicaCountsUntilItsSpareHasTheRowsUnlessTheyShareAMachine) {
-  for (const bool same_machine : {false, true}) {
+  for (const auto& [machine, slow_node, publishes] :
+       {std::tuple("spare", "spare", true), std::tuple("s0r0", "spare", true),
+        std::tuple("spare", "s0r2", true), std::tuple("s0r0", "s0r2", false)}) {
     TestCluster cluster(1);
     ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-    FakeNode& spare = cluster.AddNode("spare");
-    if (same_machine) spare.description.machine = "s0r0";
-    FakeNode& slow = same_machine ? cluster.nodes["s0r2"] : spare;
+    cluster.AddNode("spare").description.machine = machine;
+    FakeNode& slow = cluster.nodes[slow_node];
     slow.stalled = slow.repairing = true;
     cluster.Run(1s);
     ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0", NodeAction::kDrain}).ok());
     cluster.nodes["s0r1"].running = false;
     cluster.Run(3s);
-    EXPECT_EQ(cluster.Publish(Patch("two", "a")).ok(), !same_machine);
+    EXPECT_EQ(cluster.Publish(Patch("two", "a")).ok(), publishes) << machine << ' ' << slow_node;
   }
 }
 

@@ -281,11 +281,12 @@ std::string_view WhyUnfit(const Term& term, const std::string& name, uint32_t sh
     const Duration patience = std::max(term.options.replace_after, kLongestStall);
     return term.headway.SurelyStalledFor(name, shard) > patience ? "gets no rows from its peers" : "";
   }
+  if (HasLostDisk(term, name)) return "has a failing disk";
   // If the other replicas' disks are full too, so would a spare's be.
   const auto is_sound = [&](const std::string& other) { return IsSound(term, other); };
   const bool is_alone = CountNodes(term.catalog.replicas[shard], is_sound) >= Quorum(term.catalog);
   const bool lasts = term.fleet.LiveReport(name)->disk_failing_for > term.options.replace_after;
-  return is_alone && lasts ? "has a full or failing disk" : "";
+  return is_alone && lasts ? "has a full disk" : "";
 }
 
 void ReplaceUnfit(Term& term) {

@@ -74,6 +74,42 @@ def test_deltas_wait_for_one_repair_and_start_no_other(unstarted: Cluster, repai
     cluster.assert_serves(version, {"t": {row: table[row] for row in range(100)}})
 
 
+def test_a_delta_waits_for_the_repair_that_makes_its_second_copy(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up("--shards", 3, "--routers", 1)
+    cluster.configure({"shard": "repair_bytes_per_s = 180_000"})  # It needs about fifteen seconds.
+    table = new_rows(range(ROWS), ROW_BYTES)
+    cluster.publish({"t": table}, "--lanes", 1)
+    cluster.await_health()
+    cluster.kill(*replicas(0, (0, 1)))
+    cluster.wipe("shard-0-0")
+    cluster.start("shard-0-0")
+
+    delta = new_rows(range(DELTA_ROWS), ROW_BYTES)
+    version = cluster.publish({"t": delta}, "--delta")
+    cluster.kill("shard-0-2")
+    cluster.assert_serves(version, {"t": {row: (table | delta)[row] for row in range(100)}})
+
+
+def test_a_replica_that_missed_a_rollback_and_kept_its_target_saves_it(unstarted: Cluster) -> None:
+    cluster, (away, *others) = unstarted, replicas(0)
+    cluster.up("--shards", 1, "--routers", 1, "--spares", 0)
+    cluster.configure({"controller": "retire_after_s = 1"})
+    tables = {"t": new_rows(range(100))}
+    target = cluster.publish(tables)
+    cluster.publish({"t": new_rows(range(100))})
+    assert eventually(lambda: [each["fewest_copies"] for each in cluster.ask("versions").json()] == [3, 3])
+    cluster.kill(away)
+    version = cluster.ask("rollback", "--to", target).json()["version"]
+    assert eventually(lambda: target not in cluster.status()["retained"])
+    cluster.kill(*others)
+    for name in others:
+        cluster.wipe(name)
+    cluster.start(away, *others)
+    assert eventually(lambda: cluster.lookup({"t": [1]}, "--version", version).code == "ok")
+    cluster.assert_serves(version, tables)
+
+
 def test_an_upload_leaves_a_throttled_replica_behind(unstarted: Cluster) -> None:
     cluster = unstarted
     cluster.up("--shards", 1, "--routers", 1)
