@@ -8,4 +8,4 @@
 Connections beyond a quarter are closed once a router has served for 10 s. An idle thread does that on a timer.
 Such a client dials before it can hedge, and if one replica of each shard does not fit, its lookups fail where its host would have.
 
-**Test.** `TooManyNodesAreRationedWithoutRoutersAndGivenUpOnceThoseAreBack`, and `UnderARationNodesAreDialledOnlyForCallsAndWhileItLasts`.
+**Test.** `TooManyNodesAreRationedWithoutRoutersAndGivenUpOnceThoseAreBack`, and `UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfSilentOnes`.

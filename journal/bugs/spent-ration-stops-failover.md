@@ -1,5 +1,12 @@
-# A client at its cap of descriptors does not fail over
+# A client that had spent its ration of connections could not fail over
 
-**Found by** a model tester of recent fixes. With no routers, 160 open files and one replica of each shard paused, over half of its lookups failed. The new ration of connections refuses needed dials, and closes no spare link.
+**Found by** a model tester of the fix for [router-restart-takes-all-descriptors](router-restart-takes-all-descriptors.md), which caused it. With 160 descriptors, eight threads and one replica of each shard paused, 51 of 72 lookups were lost, and some still failed once all nodes were well.
 
-**Still open.** The fix in `experiments/spent-ration` passes that script and `calls_test`, but the read simulations were not run on it.
+**Cause.** At the cap nothing was dialled, and nothing was ever given back. Silent and spare links kept their places. Our test demanded just that.
+
+**Fix.** A thread that needs a node hangs up on the one that it has not heard for longest, if that is idle or silent. At the cap it also gives up links that have been unused for a second, for other threads.
+Keeping strictly one link for each shard was not built, since every late reply would then cost a handshake.
+
+**Cost.** Such a client pays a handshake for each failover.
+
+**Test.** `UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfSilentOnes`. It replaces the test that demanded the refusal, and still holds the links to the ration.

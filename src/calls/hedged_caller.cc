@@ -132,9 +132,9 @@ std::optional<PeerId> HedgedCaller::MostNeeded(const std::function<bool(PeerId)>
     const size_t place = std::ranges::find_if(usual, undialled) - usual.begin();
     if (place == usual.size()) continue;
     if (call->ever_refused_by_ == 0 && std::ranges::any_of(usual, is_trusted)) continue;
-    const size_t hopes = std::ranges::count_if(usual.first(place), [&](PeerId id) {
+    const size_t hopes = std::ranges::count_if(one_at_a_time ? usual : usual.first(place), [&](PeerId id) {
       const bool is_connected = id < peers_.size() && peers_[id].connected;
-      return is_connected ? !one_at_a_time : transport_.FailureOf(id).ok();
+      return is_connected ? !one_at_a_time : !undialled(id) && transport_.FailureOf(id).ok();
     });
     // All first choices may be in one zone, and that may be paused.
     const std::pair rank(hopes, place == 0);

@@ -14,6 +14,7 @@ namespace {
 
 constexpr size_t kMostPrefetched = 32;
 constexpr Duration kDialTimeout = 5s;
+constexpr Duration kLongUnused = 1s;
 constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
 constexpr const char* kWentSilent = "it went silent while connected";
@@ -126,7 +127,6 @@ std::optional<PeerId> Links::NextInTurn() {
 }
 
 std::optional<PeerId> Links::MostNeeded() const {
-  if (wanted_.ration && links_in_process >= *wanted_.ration) return std::nullopt;
   return caller_.MostNeeded([&](PeerId peer) { return peer < links_.size() && links_[peer].queued; },
                             /*one_at_a_time=*/wanted_.ration.has_value());
 }
@@ -144,12 +144,36 @@ void Links::DialNext() {
   loop_.Cancel(turn_timer_);
   const std::optional<PeerId> needed = MostNeeded();
   const std::optional<PeerId> next = needed ? needed : NextInTurn();
-  if (!next) return;
+  // With the ration spent, it hangs up on the node that it has not heard for longest. Other threads may need
+  // the place, so one that is long unused goes in any case.
+  const auto make_room = [&] {
+    if (!wanted_.ration || links_in_process < *wanted_.ration) return true;
+    const auto used_at = [&](PeerId peer) {
+      const Link& link = links_[peer];
+      return link.connection ? std::max(link.dialled_at, caller_.HealthOf(peer).heard_at()) : kNever;
+    };
+    const PeerId peer = std::ranges::min(wanted_.all, {}, used_at);
+    Link& link = links_[peer];
+    if (!link.connection) return false;
+    const bool is_idle = link.ready && link.replies_owed == 0;
+    const Duration in_need = is_idle ? Duration() : HedgedCaller::kSilence;
+    if (Now() - used_at(peer) < (next ? in_need : kLongUnused)) return false;
+    const Status why(Code::kUnavailable, is_idle ? "its descriptor was needed" : kWentSilent);
+    is_idle ? Hang(link) : DialLater(peer, why);
+    caller_.OnDisconnected(peer, why, Now());
+    DialInTurn(peer);
+    return true;
+  };
+  if (!next) return void(make_room());
   // A dial that no machine has taken costs nobody anything, and must not hold up those to other zones.
   const size_t taken =
       std::ranges::count_if(ungreeted_, [&](PeerId peer) { return links_[peer].connection->is_taken(); });
   Time due = pace_.NextAt(taken, /*in_need=*/needed && !AwaitsARouter());
   if (const Time now = Now(); now >= due) {
+    if (!make_room()) {
+      turn_timer_ = loop_.After(DialPace::kLongestGapInNeed, [this] { DialNext(); });
+      return;
+    }
     std::erase(queue_, *next);
     links_[*next].queued = false;
     pace_.OnDial(now);

@@ -217,7 +217,7 @@ TEST_F(ManyLinksTest, WhileARouterServesAFallbackIsDialledOnlyForACallThatWaitsF
   });
 }
 
-TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndWhileItLasts) {
+TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfSilentOnes) {
   std::array<NotedCall, 10> calls;
   const std::vector<PeerId> nodes = wanted_.all;
   loop_.Call([&] {
@@ -231,7 +231,13 @@ TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndWhileItLasts) {
       links_->caller().Start(calls[i], Now());
       links_->DialNext();
     });
-    AwaitOnLoop([&] { return NodesDialled().size() == std::min<size_t>(i + 1, 6) && links_->settled(); });
+    const auto is_in_reach = [&](const NotedCall& call) { return !links_->caller().IsOutOfReach(call); };
+    AwaitOnLoop([&] { return is_in_reach(calls[i]); });
+    loop_.Call([&] {
+      links_->caller().Cancel(calls[i]);
+      EXPECT_LE(NodesDialled().size(), i + 1);
+      EXPECT_LE(std::ranges::count_if(calls, is_in_reach), 6);
+    });
   }
   loop_.Call([&] { links_.reset(); });
 }
