@@ -26,4 +26,4 @@ A lookup that names a version may need any node, since a stalled leader can have
 
 **Cost.** In a cluster of over 32 nodes, a reader that has just sought a false floor is slower to find a true one that only a few nodes know. Any new view ends that rest.
 
-No simulation runs `Directory`, so these have tests with real sockets and fake servers, in `src/router/directory_test.cc`.
+[A simulation](view-simulation.md) checks the rule. These also have tests with real sockets and fake servers, in `src/router/directory_test.cc`.

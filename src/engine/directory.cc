@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "base/out_of_memory.h"
-#include "net/resolver.h"
 
 namespace sheaf {
 namespace {
@@ -42,27 +41,26 @@ Source SourceOf(const Hello& server) {
 
 }  // namespace
 
-Directory::Directory(Listener& listener, std::unique_ptr<EventLoop> loop, ClusterConfig config,
+Directory::Directory(Listener& listener, std::unique_ptr<DirectoryIo> io, ClusterConfig config,
                      Security security, bool in_router)
     : listener_(listener),
+      io_(std::move(io)),
       config_(std::move(config)),
       security_(std::move(security)),
       in_router_(in_router),
       chooses_cluster_(!in_router || config_.model == kDefaultModelName),
       usual_source_(config_.path == LookupPath::kDirect ? Source::kNode : Source::kRouter),
-      moved_seeds_(config_.seeds),
-      loop_(std::move(loop)),
-      rpc_(*loop_, security_,
-           {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
-            .idle_timeout = 2 * kClientPollInterval,
-            .on_refusal = std::bind_front(&Directory::OnRefusal, this),
-            .on_hello = std::bind_front(&Directory::OnHello, this),
-            .on_health = [this](const std::string&, Health health) { last_health_ = health; }}) {
+      moved_seeds_(config_.seeds) {
+  io_->Open(security_, {.expected = AnyOf(Role::kShard, Role::kRouter, Role::kController),
+                        .idle_timeout = 2 * kClientPollInterval,
+                        .on_refusal = std::bind_front(&Directory::OnRefusal, this),
+                        .on_hello = std::bind_front(&Directory::OnHello, this),
+                        .on_health = [this](const std::string&, Health health) { last_health_ = health; }});
   security_.identity().BindToFirstAnswer(false);
 }
 
 void Directory::Start() {
-  loop_->Post([this] { Poll(); });
+  io_->Post([this] { Poll(); });
 }
 
 std::shared_ptr<const View> Directory::view() const {
@@ -75,35 +73,39 @@ Status Directory::outage() const {
   return outage_;
 }
 
+bool Directory::WaitUntil(std::unique_lock<std::mutex>& lock, Time until,
+                          const std::function<bool()>& holds) {
+  while (!holds() && now() < until) io_->Wait(changed_, lock, until);
+  return holds();
+}
+
 Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupted) {
   if (config_.seeds.empty() && config_.routers.empty()) {
     return Error(Code::kInvalidArgument, "the configuration names no seeds and no routers");
   }
-  const Time deadline = Now() + timeout;
+  const Time deadline = now() + timeout;
   uint64_t answers_before = 0;
-  loop_->Call([&] {
+  io_->Run([&] {
     answers_before = answers_;
     AskSeveral();
   });
   std::unique_lock lock(mutex_);
   const auto denied = [&] {
     return view_ ? asking_.empty() && last_error_.code() == Code::kPermissionDenied
-                 : IsDenied(Now() >= deadline);
+                 : IsDenied(now() >= deadline);
   };
   const bool had_view = view_ != nullptr;
   const auto has_news = [&] {
     return answers_ > answers_before || denied() || !outage_.ok() || (!view_ && AllHaveRefused());
   };
   constexpr Duration kPollInterval = 50ms;
-  while (!changed_.wait_until(lock, std::min(deadline, Now() + kPollInterval), has_news) &&
-         Now() < deadline) {
+  while (!WaitUntil(lock, std::min(deadline, now() + kPollInterval), has_news) && now() < deadline) {
     lock.unlock();
     if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
     lock.lock();
   }
   if (had_view)
-    changed_.wait_until(lock, std::min(deadline, Now() + kWaitForStragglers),
-                        [&] { return asking_.empty(); });
+    WaitUntil(lock, std::min(deadline, now() + kWaitForStragglers), [&] { return asking_.empty(); });
   if (view_) {
     lock.unlock();
     SHEAF_TRY(BindToModel(deadline, interrupted));
@@ -122,7 +124,7 @@ Status Directory::Sync(Duration timeout, const std::function<bool()>& interrupte
 Status Directory::BindToModel(Time deadline, const std::function<bool()>& interrupted) {
   if (has_synced_ || in_router_) return {};
   if (view()->model_serial != kDefaultModel) SHEAF_TRY(SeekSecondOpinion(Time(), deadline, interrupted));
-  loop_->Call([this] {
+  io_->Run([this] {
     has_synced_ = true;
     keeps_model_ |= !currency_.IsInDoubtSince(Time());
     ReviewOutage(view_.get());
@@ -133,20 +135,20 @@ Status Directory::BindToModel(Time deadline, const std::function<bool()>& interr
 Status Directory::KeepModel(uint32_t serial) {
   uint32_t kept = model_serial_;
   if (kept == kDefaultModel && serial != kept && model_serial_.compare_exchange_strong(kept, serial)) {
-    loop_->Post([this] { ReviewOutage(view_.get()); });
+    io_->Post([this] { ReviewOutage(view_.get()); });
     return {};
   }
   return kept == serial || serial == kDefaultModel ? Status() : Dropped(/*has_successor=*/true);
 }
 
 Status Directory::SeekSecondOpinion(Time moment, Time deadline, const std::function<bool()>& interrupted) {
-  const Time end = std::min(deadline, Now() + kWaitForSecondOpinion);
-  while (currency_.IsInDoubtSince(moment) && Now() < end) {
+  const Time end = std::min(deadline, now() + kWaitForSecondOpinion);
+  while (currency_.IsInDoubtSince(moment) && now() < end) {
     if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
-    loop_->Post([this] { AskNextNodes(NodesAtATime()); });
+    io_->Post([this] { AskNextNodes(NodesAtATime()); });
     std::unique_lock lock(mutex_);
-    changed_.wait_until(lock, std::min(end, Now() + kSearchInterval),
-                        [&] { return !currency_.IsInDoubtSince(moment); });
+    WaitUntil(lock, std::min(end, now() + kSearchInterval),
+              [&] { return !currency_.IsInDoubtSince(moment); });
   }
   return {};
 }
@@ -169,31 +171,31 @@ bool Directory::IsDenied(bool is_out_of_time) const {
 
 void Directory::Refresh() {
   if (refresh_wanted_.exchange(true)) return;
-  loop_->Post([this] {
+  io_->Post([this] {
     FindServers();
     AskSeveral();
-    loop_->After(in_router_ ? kRefreshInterval : kClientRefreshInterval, [this] { refresh_wanted_ = false; });
+    io_->After(in_router_ ? kRefreshInterval : kClientRefreshInterval, [this] { refresh_wanted_ = false; });
   });
 }
 
 void Directory::FetchFrom(const std::string& address) {
-  loop_->Post([this, address] { Ask(address); });
+  io_->Post([this, address] { Ask(address); });
 }
 
 // Preparing for a version costs as much as several lookups, so each client takes its own moment in the grace.
 void Directory::OnNewer(const std::string& address, Duration grace) {
   if (fetch_wanted_.load(std::memory_order_relaxed) || fetch_wanted_.exchange(true)) return;
   const Duration spare = std::min(grace, CutOverPlan::kLongestGrace) - CutOverPlan::kTimeToPrepare;
-  loop_->Post([this, address, spare] {
+  io_->Post([this, address, spare] {
     const Duration delay(in_router_ || spare <= 0s ? 0 : random_.Below(spare.count()));
-    loop_->After(delay, std::bind_front(&Directory::Fetch, this, address, view_));
+    io_->After(delay, std::bind_front(&Directory::Fetch, this, address, view_));
   });
 }
 
 void Directory::Fetch(const std::string& teller, const std::shared_ptr<const View>& known) {
   // The favourite is connected already, and is nearly always as new.
   if (view_ == known) Ask(in_router_ || favourite_.empty() ? teller : favourite_);
-  loop_->After(in_router_ ? kRefreshInterval : kWaitForFavourite, [this, teller, known] {
+  io_->After(in_router_ ? kRefreshInterval : kWaitForFavourite, [this, teller, known] {
     if (view_ == known) Ask(teller);
     fetch_wanted_ = false;
   });
@@ -205,16 +207,16 @@ void Directory::Seek() {
 }
 
 void Directory::SeekAnyVersion() {
-  if (seeks_wanted_.fetch_add(1) == 0) loop_->Post([this] { SeekNow(); });
+  if (seeks_wanted_.fetch_add(1) == 0) io_->Post([this] { SeekNow(); });
 }
 
 void Directory::SeekNow() {
   seeks_wanted_ = 1;
   AskSeveral();
   const bool widely =
-      seeks_a_number_.exchange(false) || currency_.IsInDoubtSince(Now() - kWaitForSecondOpinion);
+      seeks_a_number_.exchange(false) || currency_.IsInDoubtSince(now() - kWaitForSecondOpinion);
   if (++seeks_without_news_ > kSeeksBeforeSweeping && is_bound()) Sweep(widely);
-  loop_->After(kRefreshInterval, [this] {
+  io_->After(kRefreshInterval, [this] {
     if (seeks_wanted_.fetch_sub(1) > 1) SeekNow();
   });
 }
@@ -224,28 +226,27 @@ void Directory::Sweep(bool widely) {
   if (!widely && (usual_source_ == Source::kNode || seeks_without_news_ % kSeeksBeforeSweeping != 1)) return;
   const size_t nodes = view_->nodes.size();
   const size_t count = widely ? NodesAtATime() : 1;
-  if (nodes <= kFewNodes || sweep_pace_.Take(count, nodes, Now())) AskNextNodes(count);
+  if (nodes <= kFewNodes || sweep_pace_.Take(count, nodes, now())) AskNextNodes(count);
 }
 
 void Directory::FindNodes() {
   if (find_wanted_.exchange(true)) return;
-  loop_->Post([this] {
+  io_->Post([this] {
     AskSeeds();
     const auto ask_doubted = [this] {
       for (const std::string& address : moved_seeds_.Doubted(view_ ? *view_ : View())) Ask(address);
     };
     ask_doubted();
-    loop_->After(kWaitForStragglers, ask_doubted);
-    loop_->After(kFindInterval, [this] { find_wanted_ = false; });
+    io_->After(kWaitForStragglers, ask_doubted);
+    io_->After(kFindInterval, [this] { find_wanted_ = false; });
   });
 }
 
 // Asking
 
 bool Directory::FindServers() {
-  Resolver& resolver = *security_.resolver();
-  Servers found{resolver.FindServers(config_.seeds), resolver.FindServers(config_.routers),
-                resolver.FindServers(config_.controllers)};
+  Servers found{io_->FindServers(config_.seeds), io_->FindServers(config_.routers),
+                io_->FindServers(config_.controllers)};
   if (found == servers_) return false;
   moved_seeds_.SetSeeds(found.seeds);
   {
@@ -298,26 +299,26 @@ void Directory::Poll() {
     if (const std::vector<std::string> others = Candidates(false); !others.empty())
       Ask(favourite_ = others[random_.Below(others.size())]);
   }
-  const Duration usual = in_router_ || currency_.unanswered_since() < Now() - kWaitForStragglers
+  const Duration usual = in_router_ || currency_.unanswered_since() < now() - kWaitForStragglers
                              ? kRouterPollInterval
                              : kClientPollInterval;
   // Clients that started together would otherwise poll together, and all prepare for a version at once.
   const bool takes_turn = view_ && usual == kClientPollInterval && !std::exchange(polls_in_turn_, true);
   const Duration interval = takes_turn ? std::chrono::duration_cast<Duration>(usual * turn_) : usual;
-  loop_->After(view_ ? interval : kSearchInterval, [this] { Poll(); });
+  io_->After(view_ ? interval : kSearchInterval, [this] { Poll(); });
 }
 
 void Directory::Report() {
   const std::string& server = favourite_.empty() ? last_to_answer_ : favourite_;
   if (server.empty()) return;
   if (const std::optional<LookupReport> report = listener_.TakeReport())
-    rpc_.Call(server, kReportLookups, Encode(*report), kCallTimeout, [](const Result<Bytes>&) {});
+    io_->Call(server, kReportLookups, Encode(*report), kCallTimeout, [](const Result<Bytes>&) {});
 }
 
 void Directory::AskSeveral() {
   // Each further source costs a connection, and thousands of clients meet the same trouble together.
   const Time since = currency_.unanswered_since();
-  const bool in_trouble = since != kNever && (asking_.empty() || Now() - since > kWaitForStragglers);
+  const bool in_trouble = since != kNever && (asking_.empty() || now() - since > kWaitForStragglers);
   const bool is_first_round = asking_.empty();
   const bool has_new_servers = (!is_bound() || in_trouble) && FindServers();
   const size_t size = usual_source_ == Source::kRouter ? kRouterPanelSize : kPanelSize;
@@ -329,7 +330,7 @@ void Directory::AskSeveral() {
     AskSome(servers_.seeds, kRouterPanelSize);
   if (!in_trouble && !asking_.empty()) return;
   if (is_bound() && !stand_in_.empty() &&
-      (!asking_.contains(stand_in_) || std::ranges::count(rpc_.SlowPeers(), stand_in_) > 0))
+      (!asking_.contains(stand_in_) || std::ranges::count(io_->SlowPeers(), stand_in_) > 0))
     return Ask(stand_in_);
   const size_t further = TakeFurtherSources(since);
   AskSome(Candidates(true), further);
@@ -343,9 +344,9 @@ void Directory::AskSeveral() {
 size_t Directory::TakeFurtherSources(Time unanswered_since) {
   const size_t first_asked =
       (view_ || !first_views_.empty() ? 1 : 2) * kRouterPanelSize;  // a new client asks seeds too
-  const bool is_crowded = !in_router_ && rpc_.SlowPeers().size() >= first_asked;
-  if (is_crowded && Now() - kWideningInterval < std::max(unanswered_since, widened_at_)) return 0;
-  widened_at_ = Now();
+  const bool is_crowded = !in_router_ && io_->SlowPeers().size() >= first_asked;
+  if (is_crowded && now() - kWideningInterval < std::max(unanswered_since, widened_at_)) return 0;
+  widened_at_ = now();
   return is_crowded ? 1 : kPanelSize;
 }
 
@@ -355,11 +356,11 @@ bool Directory::TakeTurnAtControllers(Time unanswered_since, bool all_failed) {
   const auto spread = [&](Duration least) {
     return std::chrono::duration_cast<Duration>(least * (1 + (2 * turn_)));
   };
-  if (Now() - unanswered_since < spread(all_failed ? kAfterFailures : kControllersInterval)) return false;
+  if (now() - unanswered_since < spread(all_failed ? kAfterFailures : kControllersInterval)) return false;
   if (currency_.node_answered_at() < asked_controllers_at_ &&
-      Now() < asked_controllers_at_ + spread(kControllersInterval))
+      now() < asked_controllers_at_ + spread(kControllersInterval))
     return false;
-  asked_controllers_at_ = Now();
+  asked_controllers_at_ = now();
   return true;
 }
 
@@ -376,17 +377,20 @@ void Directory::Ask(const std::string& address) {
     const std::lock_guard lock(mutex_);
     if (!asking_.insert(address).second) return;
   }
-  currency_.OnAsked(Now());
+  currency_.OnAsked(now());
   std::erase(panel_, address);  // it regains its place by answering
   GetViewRequest request = encoded_view_ ? encoded_view_->request() : GetViewRequest();
   request.model = config_.model;
   request.lists_models = in_router_ && config_.model == kDefaultModelName;
-  rpc_.CallMessage<GetViewReply>(
-      address, kGetView, request, kCallTimeout,
-      [this, address, asked_at = Now(), base = encoded_view_](Result<GetViewReply> reply) {
-        if (base && reply.ok()) reply = UnlessOutOfMemory([&] { return base->Complete(*std::move(reply)); });
-        OnReply(address, asked_at, std::move(reply));
-      });
+  io_->Call(address, kGetView, Encode(request), kCallTimeout,
+            [this, address, asked_at = now(), base = encoded_view_](const Result<Bytes>& bytes) {
+              OnReply(address, asked_at, UnlessOutOfMemory([&]() -> Result<GetViewReply> {
+                        SHEAF_TRY(bytes.status());
+                        SHEAF_ASSIGN(GetViewReply reply, Decode<GetViewReply>(*bytes));
+                        return base ? base->Complete(std::move(reply))
+                                    : Result<GetViewReply>(std::move(reply));
+                      }));
+            });
 }
 
 // Answers
@@ -404,7 +408,7 @@ void Directory::OnReply(const std::string& address, Time asked_at, Result<GetVie
     status = Error(Code::kUnavailable, "cluster ", view_->cluster, " is gone: the router has joined another");
     SetOutage(status);
   }
-  if (status.ok() && cut_overs_.Hear(reply->cut_overs, Now()) && view_) listener_.OnCutOvers();
+  if (status.ok() && cut_overs_.Hear(reply->cut_overs, now()) && view_) listener_.OnCutOvers();
   if (status.ok() && reply->view)
     status = UnlessOutOfMemory([&] {
                return Consider(address, std::move(reply->view).value_or(View()));
@@ -433,7 +437,7 @@ void Directory::Remember(const std::string& address, Time asked_at, bool answere
     if (roll_call_) roll_call_->OnOwn();
     SetOutage({});
   }
-  if (answered) currency_.OnAnswer(source, last_health_, asked_at, Now(), is_outranked);
+  if (answered) currency_.OnAnswer(source, last_health_, asked_at, now(), is_outranked);
   const bool doubts = answered && MayBeStale(last_health_);
   if (answered && !doubts && !is_outranked && has_synced_ && !std::exchange(keeps_model_, true))
     ReviewOutage(view_.get());
@@ -486,34 +490,34 @@ Status Directory::Consider(const std::string& address, View view) {
 
 void Directory::AwaitFirstViews() {
   currency_.SetWeighsFirstViews(true);
-  first_views_timer_ = loop_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
+  first_views_timer_ = io_->After(kWaitForStragglers, [this] { DecideFirstViews(); });
 }
 
 // Before asking each of many seeds, which may be slow because thousands of clients are starting.
 bool Directory::WaitsForASlowSeed() {
-  const std::vector<std::string> slow = rpc_.SlowPeers();
+  const std::vector<std::string> slow = io_->SlowPeers();
   if (servers_.seeds.size() <= kPanelSize || std::ranges::find_first_of(slow, servers_.seeds) == slow.end())
     return false;
   if (slow_seed_by_ == kNever) {
-    slow_seed_by_ = Now() + kCallTimeout;
+    slow_seed_by_ = now() + kCallTimeout;
     AskSome(servers_.seeds, kRouterPanelSize);  // in case it is paused
   }
-  return Now() < slow_seed_by_;
+  return now() < slow_seed_by_;
 }
 
 void Directory::DecideFirstViews() {
-  loop_->Cancel(first_views_timer_);
+  io_->Cancel(first_views_timer_);
   if (first_views_.RestsOnOneNode() && !security_.identity().founded()) {
     if (second_opinion_by_ == kNever) {
       if (WaitsForASlowSeed()) return AwaitFirstViews();
-      second_opinion_by_ = Now() + kWaitForSecondOpinion;
+      second_opinion_by_ = now() + kWaitForSecondOpinion;
       AskSeeds();
     }
-    if (!asking_.empty() && Now() < second_opinion_by_) return AwaitFirstViews();
+    if (!asking_.empty() && now() < second_opinion_by_) return AwaitFirstViews();
     // Thousands of clients whose seeds are only slow must not turn to the controllers.
     if ((asking_.empty() || in_router_) && servers_.seeds.size() > 1 && !servers_.controllers.empty() &&
         !std::exchange(sought_leaders_opinion_, true)) {
-      second_opinion_by_ = Now() + kWaitForSecondOpinion;
+      second_opinion_by_ = now() + kWaitForSecondOpinion;
       AskSome(servers_.controllers, kPanelSize);
       return AwaitFirstViews();
     }
@@ -570,20 +574,20 @@ void Directory::OnRefusal(const std::string& address, const Refusal& refusal) {
 }
 
 void Directory::OnStranger(const Hello& stranger) {
-  const Time now = Now();
   // One stranger among sound servers is not worth thousands of clients' calling everyone.
-  const bool worried = in_router_ || currency_.unanswered_since() < now - kSilenceBeforeRollCall;
+  const bool worried = in_router_ || currency_.unanswered_since() < now() - kSilenceBeforeRollCall;
   // A router that has joined a cluster is refused by the next, even if it never got a version.
   const bool has_cluster =
       is_bound() || (chooses_cluster_ && !security_.identity().cluster().founding.empty());
-  if (!roll_call_ && view_ && has_cluster && worried && now >= next_roll_call_) {
+  has_met_kin_ |= stranger.cluster.origin() == security_.identity().origin();
+  if (!roll_call_ && view_ && has_cluster && worried && now() >= next_roll_call_) {
     roll_call_.emplace();
-    loop_->Post([this, is_kin = stranger.cluster.origin() == security_.identity().origin()] {
+    io_->Post([this] {
       for (const std::string& known : Candidates(true)) Ask(known);
-      if (in_router_ || is_kin) {
+      if (std::exchange(has_met_kin_, false) || in_router_) {
         for (const std::string& controller : servers_.controllers) Ask(controller);
       }
-      loop_->After(kRollCallTime, [this] { FinishRollCall(); });
+      io_->After(kRollCallTime, [this] { FinishRollCall(); });
     });
   }
   if (roll_call_)
@@ -595,7 +599,7 @@ void Directory::FinishRollCall() {
   const ClusterId own = security_.identity().cluster();
   const Status outage = roll_call.Outage(own);
   // While its own cluster answers, a stranger may stay for long.
-  next_roll_call_ = Now() + (roll_call.any_own() ? 10 * kRollCallInterval : kRollCallInterval);
+  next_roll_call_ = now() + (roll_call.any_own() ? 10 * kRollCallInterval : kRollCallInterval);
   if (!has_left_view()) SetOutage(outage);
   if (!chooses_cluster_) return;
   std::optional<ClusterId> next = roll_call.Heir(own);

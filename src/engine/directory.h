@@ -13,13 +13,13 @@
 #include "base/random.h"
 #include "config/cluster_config.h"
 #include "engine/cluster_judge.h"
+#include "engine/directory_io.h"
 #include "engine/moved_seeds.h"
 #include "engine/sweep_pace.h"
 #include "engine/view_source.h"
 #include "model/caller_messages.h"
 #include "model/encoded_view.h"
 #include "model/read_messages.h"
-#include "net/rpc_client.h"
 
 namespace sheaf {
 
@@ -49,7 +49,7 @@ class Directory final : public ViewSource {
     ~Listener() = default;
   };
 
-  Directory(Listener& listener, std::unique_ptr<EventLoop> loop, ClusterConfig config, Security security,
+  Directory(Listener& listener, std::unique_ptr<DirectoryIo> io, ClusterConfig config, Security security,
             bool in_router);
   Directory(const Directory&) = delete;
   Directory& operator=(const Directory&) = delete;
@@ -57,7 +57,7 @@ class Directory final : public ViewSource {
 
   void Start();
   // No listener call runs afterwards.
-  void Stop() { loop_->Stop(); }
+  void Stop() { io_->Stop(); }
 
   // Asks several sources, and waits for them: for all of them, or briefly once one has given a view. Fails if
   // there is still no view at the timeout, or once the configured addresses have refused the reader.
@@ -87,7 +87,6 @@ class Directory final : public ViewSource {
   std::shared_ptr<const View> view() const;
   // Not ok if the cluster is gone, or its model.
   Status outage() const;
-  const EventLoop& loop() const { return *loop_; }
 
  private:
   // Those that the configuration stands for.
@@ -99,6 +98,9 @@ class Directory final : public ViewSource {
     bool operator==(const Servers&) const = default;
   };
 
+  Time now() const { return io_->now(); }
+  // Returns whether it holds.
+  bool WaitUntil(std::unique_lock<std::mutex>& lock, Time until, const std::function<bool()>& holds);
   // Returns whether they have changed.
   bool FindServers();
   void AskSome(std::vector<std::string> candidates, size_t count);
@@ -144,6 +146,7 @@ class Directory final : public ViewSource {
   void ReviewOutage(const View* view);
 
   Listener& listener_;
+  const std::unique_ptr<DirectoryIo> io_;
   const ClusterConfig config_;
   const Security security_;
   const bool in_router_;
@@ -161,7 +164,7 @@ class Directory final : public ViewSource {
   std::atomic<uint32_t> model_serial_ = kDefaultModel;  // once it keeps a named one, for good
 
   // The loop's thread only.
-  Random random_{RandomSeed()};
+  Random random_{io_->Seed()};
   std::string favourite_;           // empty after it failed
   std::vector<std::string> panel_;  // asked together; kept while they answer, to keep their connections
   std::string stand_in_;            // a node that has answered soundly, to ask while routers do not
@@ -186,6 +189,7 @@ class Directory final : public ViewSource {
   bool sought_leaders_opinion_ = false;
   std::optional<RollCall> roll_call_;
   Time next_roll_call_;
+  bool has_met_kin_ = false;  // a stranger of the same origin, since the last roll call began
   std::map<std::string, std::pair<Source, std::string>> greeted_;  // each address's kind of server, and name
   MovedSeeds moved_seeds_;
   MovedSeeds::Moves moves_;  // as the listener knows them
@@ -202,9 +206,6 @@ class Directory final : public ViewSource {
   std::map<std::string, std::string> refusals_;
   std::map<std::string, Code> first_failures_;  // the same; likewise, how each has last failed
   Status denial_;                               // the same; the last of those that was one
-
-  std::unique_ptr<EventLoop> loop_;
-  RpcClient rpc_;
 };
 
 }  // namespace sheaf

@@ -48,9 +48,10 @@ Result<std::unique_ptr<EventLoop>> Engine::StartLoop(const std::string& name) co
 
 Status Engine::StartThreads(const Security& security) {
   SHEAF_ASSIGN(std::unique_ptr<EventLoop> view_loop, StartLoop("sheaf-view"));
-  EventLoop& shared = *view_loop;
-  directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this), std::move(view_loop),
-                                           options_.cluster, security, is_router());
+  view_loop_ = view_loop.get();
+  directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this),
+                                           DirectoryIo::On(std::move(view_loop)), options_.cluster, security,
+                                           is_router());
   for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop(Cat("sheaf-engine-", thread)));
     if (!options_.cpus.empty()) {
@@ -81,7 +82,7 @@ Status Engine::StartThreads(const Security& security) {
                                                 std::move(loop), options));
   }
   upkeep_ = std::make_unique<CacheUpkeep>(
-      static_cast<CacheKeeper::Host&>(*this), shared, security,
+      static_cast<CacheKeeper::Host&>(*this), *view_loop_, security,
       CacheUpkeep::Options{.in_router = is_router(),
                            .cache_bytes = options_.cluster.cache_bytes,
                            .use = is_busy() ? CacheUse::kBusy : CacheUse::kQuiet});

@@ -70,7 +70,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   std::atomic<size_t>& open_calls() { return open_calls_; }
   std::vector<EventLoop*> loops() const;
   // If so, the calling thread must not destroy it.
-  bool OwnsThisThread() const { return OwnThread() || EventLoop::Current() == &directory_->loop(); }
+  bool OwnsThisThread() const { return OwnThread() || EventLoop::Current() == view_loop_; }
 
  private:
   explicit Engine(EngineOptions options);
@@ -129,6 +129,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   MergedTask queue_review_{[this] { ReviewQueue(); }};
   std::vector<std::unique_ptr<Worker>> workers_;
   std::unique_ptr<Directory> directory_;
+  EventLoop* view_loop_ = nullptr;       // the directory's
   std::unique_ptr<CacheUpkeep> upkeep_;  // on the directory's loop
 };
 

@@ -43,8 +43,8 @@ class LastView final : public Directory::Listener {
 class DirectoryTest : public testing::Test {
  protected:
   void Start(ClusterConfig config, bool in_router = false) {
-    directory_.emplace(listener_, std::make_unique<EventLoop>("view"), std::move(config), security_,
-                       in_router);
+    directory_.emplace(listener_, DirectoryIo::On(std::make_unique<EventLoop>("view")), std::move(config),
+                       security_, in_router);
     directory_->Start();
   }
   template <class Condition>
@@ -365,7 +365,7 @@ TEST_F(DirectoryTest, ARouterThatHasOnlyTheNameOfAModelDoesNotSayThatThereIsNoNe
 TEST_F(DirectoryTest, ASeekThatComesJustAfterAnotherIsPutOffAndNotDropped) {
   node_.SetView(ViewOf(kDefaultModelName, kDefaultModel, 1, 1));
   // It is not started, so that it does not poll.
-  directory_.emplace(listener_, std::make_unique<EventLoop>("view"),
+  directory_.emplace(listener_, DirectoryIo::On(std::make_unique<EventLoop>("view")),
                      ClusterConfig{.seeds = {node_.address()}}, security_, /*in_router=*/false);
   for (int seek = 0; seek < 20; ++seek) {
     const Time sought = Now();
