@@ -262,7 +262,9 @@ Bytes Batch::EncodeQuestion(uint32_t shard, Duration remaining, Duration patienc
 
 Result<ShardReplyHeader> Batch::Accept(size_t number, Bytes reply) {
   Call& call = calls_[number];
-  SHEAF_ASSIGN(const ShardReplyHeader header, ShardReplyHeader::Parse(reply, HeaderOf(call)));
+  // As it was sent, since the flags may have changed.
+  const ShardCallHeader& sent = *messages_.as<ShardCallHeader>(call.start);
+  SHEAF_ASSIGN(const ShardReplyHeader header, ShardReplyHeader::Parse(reply, sent));
   if ((header.flags & ShardReplyHeader::kSuperseded) != 0) return header;
   if (reply.size() != size_t{header.header_bytes} + call.row_bytes + call.id_count)
     return Error(Code::kCorrupt, "the reply has the wrong size");

@@ -1,6 +1,7 @@
 // Gets one good reply from any of several peers, shard nodes or routers. It owns no socket, thread or clock.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
@@ -159,6 +160,7 @@ class HedgedCaller {
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
 
+  bool IsAnyConnected() const { return std::ranges::any_of(peers_, &Peer::connected); }
   // Whether none of its candidates is connected, but for last resorts.
   bool IsOutOfReach(const Call& call) const;
   // Whether it is out of reach only because a connection is on its way.

@@ -103,6 +103,8 @@ void BatchRunner::Start(Lookups lookups, Time now) {
 }
 
 void BatchRunner::AddToABatch(Batches& fresh, const VersionPtr& version, PendingLookup lookup, Time now) {
+  // A node that is cut off can bring a discarded version back into the view, sooner than the lease notices.
+  lookup.if_retained |= version->manifest().held;
   const uint16_t flags = FlagsOf(lookup);
   const bool goes_alone = steering_.KeepsLookupsApart(now) && !lookup.request.allow_partial;
   auto batch = goes_alone ? fresh.end() : std::ranges::find_if(fresh, [&](const PendingBatch& open) {

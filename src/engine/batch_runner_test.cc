@@ -3,6 +3,7 @@
 #include "engine/batch_runner.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -124,6 +125,10 @@ class BatchRunnerTest : public testing::Test,
     for (Time next; (next = std::min(caller_.next_tick(), runner_->next_tick())) <= until; Advance())
       caller_.Tick(now_ = std::max(now_, next));
     now_ = until;
+  }
+  void HearViewsFor(Duration time) {
+    for (const Time until = now_ + time; now_ < until; Wait(20ms))
+      currency_->OnAnswer(Source::kNode, Health::kServing, now_, now_);
   }
   void Reply(const Sent& to, const Result<Bytes>& reply) {
     const Bytes payload = reply.ok() ? *reply : Bytes::Copy(AsBytes(reply.status().message()));
@@ -293,6 +298,20 @@ TEST_F(BatchRunnerTest, AnOldLookupThatIsSupersededWaitsForItsVersionUntilItsDea
   EXPECT_EQ(asked.answer->version(), 2);
 }
 
+TEST_F(BatchRunnerTest, ALookupThatOneShardHasConfirmedHeedsAnotherThatSaysItIsSuperseded) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 100, {.deadline = 1s});
+  Go();
+  const std::vector<Sent> calls = std::exchange(sent_, {});
+  Answer(calls.front());
+  Wait(2 * PendingBatch::kFirstReview);
+  Reply(calls.back(), ShardCall::Parse(calls.back().payload)->SupersededReply(2));
+  Publish(2);
+  AnswerAll();
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_EQ(asked.answer->version(), 2);
+}
+
 TEST_F(BatchRunnerTest, OnlyServersThatAnswerShowThatAFloorIsNotPublished) {
   Begin(LookupPath::kDirect);
   currency_->OnAsked(now_ - 1s);
@@ -301,11 +320,24 @@ TEST_F(BatchRunnerTest, OnlyServersThatAnswerShowThatAFloorIsNotPublished) {
   Go();
   Wait(5s);
   EXPECT_EQ(hasty.code(), Code::kUnavailable);
-  currency_->OnAnswer(Source::kNode, Health::kServing, now_, now_);
-  Wait(900ms);
+  HearViewsFor(900ms);
   EXPECT_EQ(patient.code(), std::nullopt);
-  Wait(200ms);
+  HearViewsFor(200ms);
   EXPECT_EQ(patient.code(), Code::kVersionUnavailable);
+}
+
+TEST_F(BatchRunnerTest, APauseOfTheReaderDoesNotShowThatAFloorIsNotPublished) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
+  Go();
+  HearViewsFor(40ms);
+  now_ += 5s;  // The whole process.
+  HearViewsFor(40ms);
+  Wait(5s);  // Only the thread that asks for views.
+  EXPECT_EQ(asked.code(), std::nullopt);
+  Publish(2);
+  AnswerAll();
+  EXPECT_EQ(asked.code(), Code::kOk);
 }
 
 TEST_F(BatchRunnerTest, AShortWaitWithNoAnswerDoesNotShowThatAFloorIsNotPublished) {
@@ -1132,6 +1164,55 @@ TEST_F(BatchRunnerTest, RoutersAndNodesAreAskedForSecondOpinionsTogether) {
   for (const Sent& sent : sent_) kinds += sent.peer < kRouter ? 'n' : 'r';
   EXPECT_EQ(kinds, "rrnn");
   EXPECT_THAT(AnswerAllInDoubt(), SizeIs(2 + kShards));
+}
+
+// Its lease holds, and it has ID 0 in its cache.
+class LeasedRouterTest : public BatchRunnerTest {
+ protected:
+  LeasedRouterTest() {
+    in_router_ = true;
+    Begin(LookupPath::kDirect);
+    CacheIdZero();
+  }
+  const Asked& AskForIdZero(uint64_t version = 0) {
+    const Asked& asked = Ask("wide", 1, {.deadline = 1s});
+    ready_.back().if_current = false;
+    ready_.back().exact.number = version;
+    Go();
+    return asked;
+  }
+};
+
+TEST_F(LeasedRouterTest, ItGivesCachedRowsOnlyWhileItIsConnectedToSomeNode) {
+  for (PeerId peer = 1; peer <= kRouter; ++peer) Disconnect(peer);
+  EXPECT_TRUE(AskForIdZero().is_confirmed());
+  Disconnect(0);
+  const Asked& asked = AskForIdZero();
+  Wait(1s);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
+  Connect(0);
+  EXPECT_TRUE(AskForIdZero().is_confirmed());
+}
+
+TEST_F(LeasedRouterTest, KnownGapItGivesThemThoughEveryNodeHasFallenSilent) {
+  const Asked& asked = AskForIdZero();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asked.is_confirmed()), "is_confirmed");
+}
+
+// That node's view may have brought the version back after a discard.
+TEST_F(LeasedRouterTest, ItDoesNotVouchForAHeldVersionThatOnlyACutOffNodeHas) {
+  VersionView& held = view_.held.emplace_back(view_.versions.back());
+  held.manifest.number = 2;
+  held.manifest.identity = {1, 2};
+  held.manifest.held = true;
+  ShowView();
+  const Asked& sound = AskForIdZero(2);
+  AnswerAll();
+  EXPECT_TRUE(sound.is_confirmed());
+
+  const Asked& doubted = AskForIdZero(2);
+  AnswerAllInDoubt();
+  EXPECT_TRUE(doubted.is_marked());
 }
 
 TEST_F(BatchRunnerTest, KnownGapTheFirstLookupOfAVersionThatNoRouterHasHeardOfFails) {

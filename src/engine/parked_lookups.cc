@@ -11,8 +11,13 @@ namespace {
 
 constexpr Duration kAskForViewInterval = 20ms;
 constexpr Duration kLongestWaitForVersion = 1s;
+constexpr Duration kMostWaitPerAnswer = 100ms;
 constexpr MemoryPart kParkedIds{.most_bytes = size_t{64} << 20, .one_in = 32};
 constexpr size_t kParkedOverheadIds = 100;
+
+bool NamesANumber(const PendingLookup& lookup) {
+  return lookup.exact.number != 0 || lookup.request.min_version != 0;
+}
 
 // A server has vouched for the version of a lookup that was superseded.
 Time StopWaitingAt(const PendingLookup& lookup) {
@@ -68,6 +73,10 @@ void ParkedLookups::Park(PendingLookup lookup, const Routes& routes, Time now, A
     return answered.push_back({std::move(lookup), std::move(answer)});
   }
   if (lookup.sought_since == Time()) lookup.sought_since = now;
+  if (parked_.empty()) {
+    heard_at_ = now;
+    counts_until_ = now + kMostWaitPerAnswer;
+  }
   review_at_ = parked_.empty() ? now : std::min(review_at_, StopWaitingAt(lookup));
   parked_ids_ += lookup.request.ids.size() + kParkedOverheadIds;
   parked_.push_back(std::move(lookup));
@@ -77,10 +86,13 @@ void ParkedLookups::Review(const Routes& routes, Time now, Answers& answered) {
   if (parked_.empty()) return;
   const Currency& currency = views_.currency();
   const bool is_unanswered = currency.IsUnanswered(now);
+  const Duration stall = TakeStall(now);
   Seek(now);
   review_at_ = now + kAskForViewInterval;
   for (auto next = parked_.begin(); next != parked_.end();) {
     PendingLookup& lookup = *next;
+    if (NamesANumber(lookup) && !lookup.superseded)
+      lookup.sought_since = std::min(now, lookup.sought_since + stall);
     if (is_unanswered) lookup.sought_since = now;
     if (now < StopWaitingAt(lookup) && !lookup.cancelled()) {
       review_at_ = std::min(review_at_, StopWaitingAt(lookup));
@@ -99,12 +111,23 @@ void ParkedLookups::Review(const Routes& routes, Time now, Answers& answered) {
   }
 }
 
+// A pause of this process, or of its directory's thread, shows nothing about the version.
+Duration ParkedLookups::TakeStall(Time now) {
+  const Duration stall = std::max<Duration>(now - counts_until_, 0ns);
+  counts_until_ += stall;
+  if (views_.currency().HasHeardSince(heard_at_)) {
+    heard_at_ = now;
+    counts_until_ = now + kMostWaitPerAnswer;
+  }
+  return stall;
+}
+
 void ParkedLookups::Seek(Time now) {
   const Currency& currency = views_.currency();
   bool lacks_a_word = false;
   bool only_hopes = false;
   for (const PendingLookup& lookup : parked_) {
-    if (lookup.exact.number == 0 && lookup.request.min_version == 0) {
+    if (!NamesANumber(lookup)) {
       (currency.IsVouchedSince(lookup.arrived) ? only_hopes : lacks_a_word) = true;
       continue;
     }

@@ -23,11 +23,15 @@ class ParkedLookups {
 
  private:
   void Seek(Time now);
+  // How much of the time since the last call did not count, since no answers came.
+  Duration TakeStall(Time now);
 
   ViewSource& views_;
   Lookups parked_;
   size_t parked_ids_ = 0;
   Time review_at_ = kNever;
+  Time heard_at_;      // when it last noticed an answer
+  Time counts_until_;  // unless it notices another
 };
 
 }  // namespace sheaf

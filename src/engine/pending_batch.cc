@@ -72,7 +72,8 @@ void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
   started_ = now;
   opinions_before_ = context_.opinions.asked();
   review_at_ = std::min(earliest_deadline_, now + kFirstReview);
-  if (need_ == Need::kNothing) {
+  // With no node in reach, all may have stopped for a restore, which no lease outlasts.
+  if (need_ == Need::kNothing && context_.caller.IsAnyConnected()) {
     word_ = Word::kGiven;
   } else {
     const bool needs_no_question =

@@ -285,18 +285,10 @@ TEST_P(ReadPathTest, ACacheFillHeldFromTheOldVersionNeverLeaksIntoTheNew) {
   EXPECT_THAT(hot.statuses, ElementsAre(kFound, kFound, kMissing));
 }
 
-// A lookup waits only a second for its version, which a stalled machine can use up.
-uint64_t VersionOnceHeardOf(Query& query, Reader& reader) {
-  auto outcome = query.Ask(reader);
-  if (outcome.status().code() == Code::kVersionUnavailable) outcome = query.Ask(reader);
-  EXPECT_TRUE(outcome.ok()) << outcome.status().ToString();
-  return outcome.ok() ? outcome->version : 0;
-}
-
 TEST_P(ReadPathTest, ASnapshotReadsTheOldVersionUntilItRetiresAndLeavesTheFloorAlone) {
   cluster_.Publish();
   Query query{{"b", Range(0, 100)}};
-  EXPECT_EQ(VersionOnceHeardOf(query, *client_->Snapshot(2)), 2);
+  EXPECT_EQ(query.Ask(*client_->Snapshot(2))->version, 2);
   EXPECT_EQ(client_->floor(), 0);
   Await([&] { return query.Ask(*client_)->version == 2; });
   EXPECT_EQ(query.Ask(*client_->Snapshot(1))->version, 1);
@@ -309,8 +301,7 @@ TEST_P(ReadPathTest, ASnapshotReadsTheOldVersionUntilItRetiresAndLeavesTheFloorA
 
 TEST_P(ReadPathTest, AFloorFromAnotherClientIsMetOrRefused) {
   cluster_.Publish();
-  Query query{{"a", {5}}};
-  EXPECT_EQ(VersionOnceHeardOf(query, *cluster_.Connect({.min_version = 2, .path = GetParam()})), 2);
+  EXPECT_EQ(Query({{"a", {5}}}).Ask(*cluster_.Connect({.min_version = 2, .path = GetParam()}))->version, 2);
   EXPECT_EQ(
       Query({{"a", {5}}}).Ask(*cluster_.Connect({.min_version = 3, .path = GetParam()})).status().code(),
       Code::kVersionUnavailable);
@@ -323,7 +314,8 @@ TEST_P(ReadPathTest, AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion) {
     cluster_.Publish();
     Query query{{"a", {5}}};
     query.min_version = version;
-    ASSERT_EQ(VersionOnceHeardOf(query, *client_), version);
+    // The one node that has heard may be stalled while the others answer for a second.
+    ASSERT_TRUE(query.Ask(*client_).ok() || query.Ask(*client_).ok()) << version;
   }
 }
 
@@ -335,7 +327,7 @@ TEST_P(ReadPathTest, AnOldAnswerOvertakenByANewOneIsLookedUpAgain) {
   cluster_.Publish();
   Query fresh{{"a", {6}}};
   fresh.min_version = 2;
-  EXPECT_EQ(VersionOnceHeardOf(fresh, *client_), 2);
+  EXPECT_EQ(fresh.Ask(*client_)->version, 2);
   ReleaseEverywhere();
   EXPECT_EQ(slow.get()->version, 2);
 }

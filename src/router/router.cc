@@ -65,7 +65,7 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
       // The leader asks all through a grace, in which the router has what it waits for.
       if (model.news.required() == model.news.newest()) model.engine.directory().Refresh();
     });
-    RouterState state = models_->Follow();
+    RouterState state = UpdateLease();
     state.process = process_;
     responder.Reply(state);
   });
@@ -132,7 +132,7 @@ void Router::AddHotListRoutes() {
 Status Router::WaitUntilConnected(Duration timeout) {
   const Time deadline = Now() + timeout;
   Status status = engine_.WaitUntilReady(timeout);
-  loop_.Call([this] { models_->Follow(); });
+  loop_.Call([this] { UpdateLease(); });
   models_->ForEach([&](ServedModel& model) {
     if (status.ok() && model.serial != kDefaultModel) status = model.engine.WaitUntilReady(deadline - Now());
   });
@@ -167,7 +167,7 @@ void Router::ListOnceConfirmed(Time asked_at, Time until, OnListed done) {
     directory.Refresh();
   };
   check(models_->default_model());  // first, since its view says which others there are
-  models_->Follow();
+  UpdateLease();
   models_->ForEach(check);
   if (is_confirmed || Now() >= until) return done(Views(), !is_confirmed);
   loop_.After(kListRetryInterval,
@@ -310,11 +310,12 @@ void Router::Submit(ServedModel& model, bool vouches, PendingLookup lookup, Answ
   model.engine.Submit(std::move(lookup));
 }
 
-void Router::UpdateLease() {
+RouterState Router::UpdateLease() {
   const RouterState state = models_->Follow();
   uint64_t known = UINT64_MAX;
   for (const auto& view : Views()) known = std::min(known, std::max(view->published, view->mark()));
   lease_.Update(state, known, Now());
+  return state;
 }
 
 void Router::UpdateHealth() {
@@ -382,7 +383,7 @@ void Router::Announce(NodeInfo self, std::vector<std::string> controllers) {
 }
 
 void Router::Beat() {
-  const RouterState state = models_->Follow();
+  const RouterState state = UpdateLease();
   models_->ShareCache();
   models_->PassOnHotLists();
   RouterHeartbeat heartbeat = metrics_.Summarise(state.version, Now());

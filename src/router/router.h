@@ -77,7 +77,9 @@ class Router {
   bool MayHaveMissed(uint64_t version) const;
   void UpdateArrival();
   Status CheckArrived();
-  void UpdateLease();
+  // The only way to ServedModels::Follow(), so that no engine starts under a lease that its listing has
+  // ended.
+  RouterState UpdateLease();
   void UpdateHealth();
   void Beat();
 
