@@ -175,11 +175,10 @@ def _check_order(reader: ReaderRecord, verdict: Verdict) -> None:
             )
 
 
-def _check_unknown_tables(reader: ReaderRecord, history: History, verdict: Verdict) -> None:
-    """Some version that the lookup was allowed to read must lack one of its tables."""
-    unknown = reader.reads["code"] == Code.UNKNOWN_TABLE
-    verdict.figures["lookups of a dropped table"] += int(unknown.sum())
-    for index in np.unique(reader.reads["request"][unknown]):
+def may_lack_a_table(reader: ReaderRecord, history: History) -> NDArray[np.bool_]:
+    """Whether some version that each lookup was allowed to read lacks one of its tables."""
+    result = np.zeros(len(reader.reads), np.bool_)
+    for index in np.unique(reader.reads["request"][reader.reads["code"] != Code.OK]):
         tables = {table for table, _ in requests()[index]}
         lacking = [
             number
@@ -188,6 +187,13 @@ def _check_unknown_tables(reader: ReaderRecord, history: History, verdict: Verdi
         ]
         wanted = reader.reads["wanted"]
         newest_lacking = max({each.number for each in history.served(reader.model)} & {*lacking}, default=-1)
-        excused = np.where(reader.of_style(*EXACT_STYLES), np.isin(wanted, lacking), wanted <= newest_lacking)
-        wrong = unknown & (reader.reads["request"] == index) & ~excused
-        verdict.forbid("exact", reader, wrong, "a table that exists is called unknown")
+        lacks = np.where(reader.of_style(*EXACT_STYLES), np.isin(wanted, lacking), wanted <= newest_lacking)
+        result |= lacks & (reader.reads["request"] == index)
+    return result
+
+
+def _check_unknown_tables(reader: ReaderRecord, history: History, verdict: Verdict) -> None:
+    unknown = reader.reads["code"] == Code.UNKNOWN_TABLE
+    verdict.figures["lookups of a dropped table"] += int(unknown.sum())
+    wrong = unknown & ~may_lack_a_table(reader, history)
+    verdict.forbid("exact", reader, wrong, "a table that exists is called unknown")

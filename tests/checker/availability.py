@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from tests.checker.answers import EXACT_STYLES, may_lack_a_table
 from tests.checker.history import History, Version
 from tests.checker.obligations import SETTLE_S, Mask, Obligations, Span, inside, overlaps
 from tests.checker.record import GRPC, Code, Flag, ReaderRecord, Record, Style, clock_text
@@ -17,6 +18,7 @@ from tests.checker.workload import SIDE_MODEL
 OVERRUN_S = 1.0
 # Whether these are true is for answers.py to say.
 ANSWERS = (Code.OK, Code.UNKNOWN_TABLE, Code.INVALID_ARGUMENT, Code.NOT_FOUND)
+DOUBTED_DENIAL = b"by their word unknown table"
 
 
 @dataclass(frozen=True)
@@ -56,14 +58,19 @@ def _life(record: Record, version: Version) -> Span:
 
 
 def _answered(record: Record, history: History, obligations: Obligations, reader: ReaderRecord) -> Mask:
-    """Servers in doubt may not deny a model, so while there is none, `unavailable` is an answer too."""
+    """Servers in doubt may not deny a table or a model, so `unavailable` can be an answer too."""
     codes = reader.reads["code"]
     answered = np.isin(codes, ANSWERS)
+    times = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
+    may_doubt = (codes == Code.UNAVAILABLE) & ~obligations.all_is_well(*times)
+    # What a snapshot's version lacks is no guess.
+    for index in np.flatnonzero(
+        may_doubt & ~reader.of_style(*EXACT_STYLES) & may_lack_a_table(reader, history)
+    ):
+        answered[index] = DOUBTED_DENIAL in bytes(reader.detail(int(reader.reads["detail"][index])))
     if reader.model == SIDE_MODEL:
         lives = [_life(record, each) for each in history.served(SIDE_MODEL)]
-        times = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
-        excused = ~inside(lives, *times) & ~obligations.all_is_well(*times)
-        answered |= (codes == Code.UNAVAILABLE) & excused & ~reader.of_style(Style.CONNECT)
+        answered |= may_doubt & ~inside(lives, *times) & ~reader.of_style(Style.CONNECT)
     return answered
 
 

@@ -92,6 +92,7 @@ class Sketch:
         style: Style = Style.PATIENT,
         lacking: slice = slice(1),
         marked: bool = False,
+        message: bytes = b"",
     ) -> None:
         """Of the whole table, with 3 s. Its rows are those that `publish` gives that number by default."""
         name, (change,) = f"sketch-reader-{reader}", rows(version)
@@ -100,7 +101,7 @@ class Sketch:
         if partial:
             statuses[lacking] = 2
         hashes = fingerprints(change.rows(places) * (statuses == 0)[:, None])
-        detail = np.array([3, 3], "<u4").tobytes() + hashes.tobytes() + statuses.tobytes()
+        detail = message or np.array([3, 3], "<u4").tobytes() + hashes.tobytes() + statuses.tobytes()
         self.log.add("reader", time=0, name=name, model=model or self._model)
         with (self._folder / f"{name}.details").open("ab") as details:
             flags = (Flag.ALLOWED_PARTIAL if partial else Flag.SAID_COMPLETE) | marked * Flag.IN_DOUBT

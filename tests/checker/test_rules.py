@@ -170,6 +170,26 @@ def test_a_lookup_is_owed_only_while_its_model_exists(sketch: Sketch, at: float,
     assert sketch.broken() == only("available", owed)
 
 
+@pytest.mark.parametrize("unlike", [None, "table", "fault", "style", "message"])
+def test_only_servers_in_doubt_may_decline_to_deny_a_table_that_the_newest_version_lacks(
+    sketch: Sketch, unlike: str | None
+) -> None:
+    if unlike == "table":
+        sketch.publish(2, at=5)
+    else:
+        sketch.publish(2, at=5, changes=[Change(TABLE, "drop", (3, "int8"), 0)])
+    if unlike != "fault":
+        sketch.fault(10, 30, NODE)
+    sketch.read(
+        2,
+        at=20,
+        code=Code.UNAVAILABLE,
+        style=Style.SNAPSHOT if unlike == "style" else Style.PATIENT,
+        message=b"no reply" if unlike == "message" else b"cut off, and by their word unknown table",
+    )
+    assert sketch.broken() == only("available", unlike is not None)
+
+
 def test_in_full_health_a_model_that_does_not_exist_must_be_denied(sketch: Sketch) -> None:
     sketch.read(0, 8, "side-auto", SIDE_MODEL, code=Code.UNAVAILABLE)
     assert sketch.broken() == {"available"}
