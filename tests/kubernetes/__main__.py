@@ -14,6 +14,7 @@ import numpy as np
 import sheaf
 from tests.checker.service import ROOT, seats_of
 from tests.interfaces.grpc_caller import exit_without_clean_up
+from tests.kubernetes import mishaps
 from tests.kubernetes.load import ROWS, Load, rows_of
 from tests.kubernetes.release import (
     PATIENCE_S,
@@ -25,6 +26,7 @@ from tests.kubernetes.release import (
     attempt,
     evict,
     get,
+    identities,
     is_ready,
     pods,
     run,
@@ -36,10 +38,6 @@ ALL_IDS = np.arange(ROWS)
 
 def zone_letter(shard_pod: str) -> str:
     return shard_pod.split("-")[-2]
-
-
-def identities(*roles: str) -> set[str]:
-    return {pod["metadata"]["uid"] for pod in pods(*roles).values()}
 
 
 def await_job(name: str, outcome: str = "Complete") -> None:
@@ -154,6 +152,20 @@ class Life:
         assert "members is away" in attempt(*restart).stderr
         run("kubectl", "uncordon", machine)
         self.release.await_pods()
+
+    def lose_a_pod_with_no_successor(self) -> None:
+        mishaps.lose_a_routers_pod_with_no_successor(self.release)
+
+    def undo_a_bad_upgrade(self) -> None:
+        mishaps.undo_a_bad_upgrade(self.release, self.publish)
+
+    def replace_a_member_of_etcd(self) -> None:
+        mishaps.replace_a_member_of_etcd(self.release)
+
+    def restart_the_last_replicas_alone(self) -> None:
+        mishaps.restart_the_last_replicas_alone(
+            self.release, rows_of(self.contents[max(self.contents)], ALL_IDS)
+        )
 
     def drain_a_zone(self) -> None:
         self.release.ask("safe-to-stop", "--wait-s=100", "--reserve=drain", f"--zone={ZONES[1]}").json()
@@ -290,6 +302,9 @@ def live(life: Life) -> None:
     for step in (
         life.upgrade_every_role,
         life.evict_pods,
+        life.lose_a_pod_with_no_successor,
+        life.undo_a_bad_upgrade,
+        life.replace_a_member_of_etcd,
         life.drain_a_zone,
         life.add_routers_and_a_shard,
         life.be_refused_a_rollback_that_removes_nodes,
@@ -302,6 +317,7 @@ def live(life: Life) -> None:
     load.end()
     print(f"No lookup failed, and these were right: {dict(load.answers)}")
     do(life.delete_every_pod)
+    do(life.restart_the_last_replicas_alone)
     do(life.restore_snapshots)
     do(life.lose_every_volume_and_install_again)
 

@@ -49,6 +49,10 @@ def pods(roles: str = "etcd,controller,shard,router") -> dict[str, Any]:
     return {pod["metadata"]["name"]: pod for pod in get("pods", f"-l{ROLE} in ({roles})")["items"]}
 
 
+def identities(*roles: str) -> set[str]:
+    return {pod["metadata"]["uid"] for pod in pods(*roles).values()}
+
+
 def is_ready(pod: Any) -> bool:
     conditions = {each["type"]: each["status"] for each in pod["status"].get("conditions", [])}
     return conditions.get("Ready") == "True" and "deletionTimestamp" not in pod["metadata"]

@@ -75,6 +75,11 @@ def test_a_servers_pod_carries_its_own_configuration() -> None:
     assert "--config=/etc/sheaf-server/server.toml" in nodes
 
 
+def test_every_node_is_a_seed() -> None:
+    (seeds,) = set(re.findall(r"(?m)^ +seeds = (.*)", render()))
+    assert '"release-name-shard.default.svc.cluster.local:7100"' in seeds
+
+
 def test_the_rollout_begins_by_forbidding_evictions() -> None:
     job = one_object(render(), "helm.sh/hook: post-upgrade")
     assert re.findall(r"- name: (.*)", job)[0] == "no-evictions"

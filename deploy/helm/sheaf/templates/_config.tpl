@@ -14,7 +14,8 @@
 
 {{- define "sheaf.client.toml" -}}
 controllers = {{ include "sheaf.addresses" (list . "controller" (until 3) 7100) }}
-seeds = {{ include "sheaf.addresses" (list . "shard" (list "a-0" "b-0" "c-0") 7100) }}
+{{- /* The last has every node's address, so that one which has moved is found with no controller. */}}
+seeds = {{ printf "%s-shard.%s:7100" .Release.Name (include "sheaf.domain" .) | append (include "sheaf.addresses" (list . "shard" (list "a-0" "b-0" "c-0") 7100) | fromJsonArray) | toJson }}
 tls_ca = "/etc/sheaf-tls/ca.crt"
 tls_cert = "/etc/sheaf-tls/tls.crt"
 tls_key = "/etc/sheaf-tls/tls.key"
