@@ -384,6 +384,28 @@ TEST(FailedDisks, NoOtherCopyIsReleasedOnTheWordOfOne) {
   EXPECT_FALSE(cluster.Holds("s0r0", 2, 0));
 }
 
+TEST(Handover, AnEmptiedDrainingNodeStaysAHolderWhileItsSuccessorFills) {
+  for (const std::vector<std::string>& silent : {std::vector<std::string>{}, {"spare"}, {"s0r2"}}) {
+    Cluster cluster;
+    FakeNode& successor = cluster.AddSlowSpare("spare");
+    successor.advances = true;
+    cluster.Run(1s);
+    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0"}).ok());
+    cluster.Run(5s);
+    for (const std::string& name : silent) cluster.nodes[name].running = false;
+    cluster.Run(5s);
+    const Uid identity = cluster.Saved().Current()->manifest.identity;
+    for (const char* name : {"s0r0", "s0r1"}) cluster.nodes[name].lost = {identity};
+    cluster.Run(10s);
+    EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r0"));
+    for (const std::string& name : silent) cluster.nodes[name].running = true;
+    cluster.nodes["s0r1"].lost.clear();
+    successor.stalled = false;
+    cluster.Run(10s);
+    EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("s0r0")));
+  }
+}
+
 TEST(Handover, StandInsThatStallDoNotPileUp) {
   TestCluster cluster(4);
   ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
