@@ -99,6 +99,7 @@ check-upgrade: python
 	@$(INSTALL) test
 	rm -rf build/check-upgrade
 	$(IN_ENV) python -m tests.upgrade build/check-upgrade --at-once 4
+	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.upgrade.spoilt build/check-upgrade/spoilt
 
 fuzz: build-asan
 	scripts/fuzz.sh build/asan $(FUZZ_SECONDS) $(JOBS)
