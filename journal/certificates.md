@@ -5,7 +5,7 @@ and nodes may change address. The options below were weighed on paper; only the 
 
 **Where rights live.** A list of users in the catalog would allow revocation, but a node that starts with an empty disk
 and no controller would not know whom to let in. Rights in the certificate's OU fields need no state at all. The cost
-is that a leaked key can be shut out only by replacing the authority. `tests/bugs/test_certificates_say_all.py` has expected failures for that, and for a node's key that runs a router.
+is that a leaked key can be shut out only by replacing the authority. [Revocation](revoking-certificates.md) came later.
 
 **What a client checks.** Host names would need a new certificate for each machine and each move. Checking only the
 authority would let any ranker pose as a shard node. So a client checks the authority and the `node` right.
@@ -23,9 +23,8 @@ server, and that an expired reader went on reading. Nothing here had a rival bui
   finishes a part of a rebalance. Both rules are applied where a certificate is read, so the first release's `node.pem` and
   `router.pem` lose those powers without being signed again. Its clients' certificates cannot be mended so: they say
   `serverAuth`, and it is the gRPC client's library that believes them. `tests/bugs/test_left_by_first_release.py` shows it.
-- **Controllers have a right of their own,** so their machines need no key that reads or writes rows. `node` still includes it.
-  Taking that away would need new certificates on every cluster, and would protect nothing: nodes take catalogs from each other,
-  so that they can do without controllers, and a node's key can give any order that way. Only signed catalogs would end that.
+- **Controllers have a right of their own,** so their machines need no key that reads or writes rows. `node` [included it until 0.2.0](bugs/node-key-is-any-server.md).
+  Nodes take catalogs from each other, so that they can do without controllers, and a node's key can give any order that way. Only signed catalogs would end that.
 - **Only the lowest authorities in `tls_ca` are trusted.** OpenSSL's partial chains alone would make an intermediate work. But
   gRPC needs the root in the same file, and the root lets in every sibling. gRPC callers are verified a second time, by the same
   function, once for each certificate.

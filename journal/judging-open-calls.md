@@ -38,6 +38,6 @@ So the callback pauses nghttp2, and inflated bytes are paid off at 256 KiB a tur
 
 A second look at the cached verdict for each message, a second visit to the callers' account for each call, and a timer for each TLS connection. None was timed.
 
-## Left open
+## Mended later
 
-A caller that reads a few bytes of an answer every few seconds still holds all of it. A limit counts IDs, so a caller that is limited but not barred can still ask for large answers of empty bags.
+[Answers that are read at a trickle](bugs/trickling-caller-holds-answers.md), and [empty bags](bugs/empty-bags-pass-limit.md).

@@ -6,8 +6,6 @@ lookups of 1 MB got `RESOURCE_EXHAUSTED`. A burst of 100 such lookups on one cha
 **Cause.** The limits were copied from Sheaf's own port: 256 MiB for all callers, and 64 MiB for a connection. There a large lookup is many small calls. Here one
 answer is one message of up to 512 MiB, which could use the whole budget.
 
-**Fix.** A connection may hold 256 MiB, and the port 1 GiB. Even with the largest answer on top, one connection stays below that. Two or more together can still
-fill it, for as long as they keep reading. `Holdings.KnownGap…` pins that.
+**Fix.** A connection may hold 256 MiB, and the port 1 GiB. Two with the largest answers could still fill it, until [each had to leave room](stalled-callers.md).
 
-**Test.** A static assertion in `src/grpc/holdings.h` holds that inequality, which the old figures fail. `GrpcServiceTest.UnreadRepliesAreBoundedAndCostOnlyTheirCaller`
-has the behaviour, at a smaller scale.
+**Test.** `Holdings.TwoConnectionsWithTheLargestAnswersLeaveRoomForAThird`, and `GrpcServiceTest.UnreadRepliesAreBoundedAndCostOnlyTheirCaller`.

@@ -10,6 +10,7 @@ A longer timeout would have been another guess at the link, and would hold up th
 
 **Cost.** Up to three pings each time a window stays shut. The others wait one round trip longer, or three on a link slower than the pings.
 
-**What remains.** Behind a proxy, a slow ranker for which it opens no window in 0.5 s looks like a paused one.
+**What remains.** Behind a proxy, a slow ranker for which it opens no window in 0.5 s looks like a paused one. Waiting longer would hold up every other ranker behind a paused one.
+`GrpcServiceTest.KnownGapASlowCallerBehindAProxyLosesItsAnswerAtACutOver` shows it.
 
 Test: `GrpcServiceTest.AnOlderAnswerThatHasNotReachedItsCallerIsNotReset`. The test caller of `NorDoesOneThatIsNotRead` now answers pings, as a proxy does.

@@ -8,4 +8,4 @@
 
 **Test.** `SecuredTest.ACallerThatHoldsTheReadersBudgetAndReadsNothingIsDropped`.
 
-**Cost.** Such a ranker dials again when it wakes. If readers that hold over half of the budget stall together, others can still fail for those few seconds.
+**Cost.** Such a ranker dials again when it wakes. Readers that stalled together still failed others for those few seconds, until [each had to leave room](stalled-callers.md).

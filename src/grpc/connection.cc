@@ -255,7 +255,8 @@ GrpcConnection::GrpcConnection(const std::shared_ptr<EventLoop>& loop, GrpcPipe 
       pipe_(std::move(pipe)),
       host_(PeerHost(pipe_.socket())),
       gate_(setting.security),
-      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_memory)),
+      holdings_(std::make_shared<Holdings>(setting.budget, setting.connection_memory,
+                                           pipe_.peer().value_or(Grant()).holder, host_)),
       redial_delay_(InSecondHalfOf(setting.redial.within)) {}
 
 GrpcConnection::~GrpcConnection() { nghttp2_session_del(session_); }
@@ -459,7 +460,8 @@ void GrpcConnection::CheckForStall() {
   watches_for_stall_ = false;
   receipt_late_ = order_.AwaitsReceipt() ? receipt_late_ + kStallCheckPeriod : Duration();
   if (!AwaitsCaller()) return;
-  const Duration patience = setting_.budget->used_up() ? kLongestStallInShortage : kLongestStall;
+  const bool is_short = setting_.budget->used_up();
+  const Duration patience = is_short ? kLongestStallInShortage : kLongestStall;
   stalled_ += kStallCheckPeriod;
   if (std::max(stalled_, receipt_late_) > patience) {
     LogWarning("dropped a gRPC caller at ", host_, ", which stalled in the middle of a call");
@@ -470,7 +472,9 @@ void GrpcConnection::CheckForStall() {
     const bool waits_its_turn = is_link_busy && !IsUnread(stream);
     if (waits_its_turn) stream.stalled = {};
     stream.stalled = stream.awaits_caller() ? stream.stalled + kStallCheckPeriod : Duration();
-    if (stream.stalled > patience) Reset(stream, NGHTTP2_ENHANCE_YOUR_CALM);
+    stream.awaited = stream.awaits_caller() ? stream.awaited + kStallCheckPeriod : Duration();
+    if (stream.stalled > patience || (is_short && stream.awaited > kLongestWaitInShortage))
+      Reset(stream, NGHTTP2_ENHANCE_YOUR_CALM);
   }
   PingBehindShutWindows();
   TransmitSoon();

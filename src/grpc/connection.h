@@ -3,7 +3,7 @@
 // A call is judged by its headers, before any of its request is kept, and again before each of its messages
 // is served. The certificate is also judged every few seconds. Each byte of a request or a reply is charged
 // to the connection's holdings. A call that the caller stops reading or sending is reset, and loses all that
-// it held. If nothing else moves either, the connection ends.
+// it held. So is one that trickles while memory is short. If nothing else moves either, the connection ends.
 #pragma once
 
 #include <list>
@@ -55,6 +55,7 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
   static constexpr uint32_t kMaxCalls = 1024;  // at once; a caller's library queues the rest
   static constexpr Duration kLongestStall = 10s;
   static constexpr Duration kLongestStallInShortage = 1s;  // while the budget is used up
+  static constexpr Duration kLongestWaitInShortage = 10s;  // for a message that does move
 
   // `setting` must outlive the connection.
   static Result<std::weak_ptr<GrpcConnection>> Start(const std::shared_ptr<EventLoop>& loop, GrpcPipe pipe,
@@ -95,6 +96,7 @@ class GrpcConnection final : public EventLoop::Watcher, public std::enable_share
     bool finished = false;
     bool reset = false;
     Duration stalled{};        // by the checks since its last bytes
+    Duration awaited{};        // by those since it began to await the caller
     int pings_since_sent = 0;  // since its last bytes, and with its window shut
     GrpcCode code = GrpcCode::kOk;
     std::string error;

@@ -7,19 +7,15 @@
 
 #include "base/status.h"
 #include "net/memory_budget.h"
-#include "sheaf/lookup.h"
 
 namespace sheaf {
 
-// Whoever has reached one of these gets no more, but one answer may take them past it, if the server
-// has the memory.
+// A connection that has reached its limit gets no more, but one answer may take it past that, if the server
+// has the memory. They share the total as MemoryBudget says.
 struct GrpcMemoryLimits {
   MemoryPart connection{.most_bytes = size_t{256} << 20, .one_in = 8};
   MemoryPart total{.most_bytes = size_t{1} << 30, .one_in = 2};
 };
-static_assert(GrpcMemoryLimits().connection.most_bytes + kMaxAnswerBytes <
-                  GrpcMemoryLimits().total.most_bytes,
-              "no connection may shut the others out by itself");
 
 // Any thread may use it.
 class Holdings {
@@ -27,8 +23,10 @@ class Holdings {
   // Added for each call, lookup or reply, so that tiny ones are bounded too.
   static constexpr size_t kUpkeepBytes = 1024;
 
-  Holdings(std::shared_ptr<MemoryBudget> budget, MemoryPart most) : most_(most) {
-    share_.Join(std::move(budget));
+  Holdings(std::shared_ptr<MemoryBudget> budget, MemoryPart most, std::string_view name,
+           std::string_view host)
+      : most_(most) {
+    share_.Join(std::move(budget), name, host);
   }
 
   // Some of those bytes, until it is destroyed. One thread at a time.

@@ -78,7 +78,8 @@ class LookupCall final : public AnswerMemory, public std::enable_shared_from_thi
     SHEAF_ASSIGN(lookup_, ParseLookup(message));
     work_.Hold(0);
     SHEAF_TRY(call_.caller().grant.models.Check(lookup_.model));
-    SHEAF_TRY(tally_.Admit(lookup_.ids.size()));
+    // An empty bag has no ID, but costs a vector.
+    SHEAF_TRY(tally_.Admit(std::max(lookup_.ids.size(), lookup_.bags.lengths.size())));
     SHEAF_TRY(ValidateModelName(lookup_.model));
     if (!lookup_.min_version && !lookup_.exact_version) {
       return Error(Code::kInvalidArgument,

@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <malloc.h>
 #include <zlib.h>
@@ -200,17 +201,19 @@ TEST_F(GrpcServiceTest, UnreadRepliesAreBoundedAndCostOnlyTheirCaller) {
   EXPECT_EQ(stalled.Await(ids[3]).code, GrpcCode::kResourceExhausted);
 }
 
-TEST(Holdings, KnownGapTwoConnectionsWithTheLargestAnswersShutAThirdOut) {
+TEST(Holdings, TwoConnectionsWithTheLargestAnswersLeaveRoomForAThird) {
   const GrpcMemoryLimits limits;
   const auto budget = std::make_shared<MemoryBudget>(limits.total);
-  const auto connect = [&] { return std::make_shared<Holdings>(budget, limits.connection); };
+  const auto connect = [&] {
+    return std::make_shared<Holdings>(budget, limits.connection, "reader", "host");
+  };
   Holdings::Charge first(connect());
   Holdings::Charge second(connect());
   const auto small_answer = [&] { return Holdings::Charge(connect()).Set(4 << 20).code(); };
   ASSERT_TRUE(first.Set(kMaxAnswerBytes + (4 << 20)).ok());
   EXPECT_EQ(small_answer(), Code::kOk);
   ASSERT_TRUE(second.Set(kMaxAnswerBytes + (4 << 20)).ok());
-  EXPECT_EQ(small_answer(), Code::kOverloaded);
+  EXPECT_EQ(small_answer(), Code::kOk);
 }
 
 TEST_F(GrpcServiceTest, ACallerThatStallsInARequestOrAReplyLosesItsConnection) {
@@ -528,6 +531,29 @@ TEST_F(GrpcServiceTest, AnAnswerThatWaitsItsTurnOnASlowLinkIsNotReset) {
   }
 }
 
+// The answer is larger than the whole budget, and would take two minutes at this pace.
+TEST_F(GrpcServiceTest, AnAnswerThatIsReadAtATrickleIsGivenUpWhileMemoryIsShort) {
+  TestCaller caller(address());
+  const int32_t id = caller.Start(kLookup, LookupOf(80 * kRowsInAMebibyte));
+  Next().Answer(1);
+  for (bool open = true; open && !caller.calls[id].code && !caller.calls[id].was_reset;
+       std::this_thread::sleep_for(100ms))
+    open = caller.ReadOnce();
+  EXPECT_FALSE(caller.calls[id].code);
+}
+
+TEST_F(GrpcServiceTest, ALimitCountsEmptyBags) {
+  callers_->SetLimits({{"127.0.0.1", 100}});
+  v1::LookupRequest request;
+  request.set_min_version(0);
+  request.add_tables()->set_pool(v1::POOL_MODE_SUM);
+  request.mutable_tables(0)->mutable_bag_lengths()->Resize(1000, 0);
+  TestCaller caller(address());
+  const int32_t id = caller.Start(kLookup, Framed(request));
+  caller.CatchUp();
+  EXPECT_EQ(caller.calls[id].code, GrpcCode::kResourceExhausted);
+}
+
 TEST_F(GrpcServiceTest, ABarredCallerIsRefusedAtItsHeaders) {
   callers_->SetLimits({{"127.0.0.1", 0}});
   TestCaller caller(address());
@@ -592,6 +618,44 @@ TEST_F(GrpcServiceTest, AnotherClustersNumberIsRefusedBeforeItHasAnyEffect) {
   caller.CatchUp();
   EXPECT_EQ(caller.calls[id].code, GrpcCode::kFailedPrecondition);
   EXPECT_EQ(identity().highest_named(), 0U);
+}
+
+TEST_F(GrpcServiceTest, AFloorAndASnapshotsNumberAreNotedAsVersionsThatACallerHasSeen) {
+  Refound();
+  TestCaller caller(address());
+  caller.Start(kLookup, LookupOf(1, /*min_version=*/5));
+  Next();
+  EXPECT_EQ(identity().highest_named(), 5U);
+  v1::LookupRequest snapshot;
+  snapshot.set_exact_version(77);
+  caller.Start(kLookup, Framed(snapshot));
+  Next();
+  EXPECT_EQ(identity().highest_named(), 77U);
+}
+
+// The router cannot tell the second connection from a new caller's, whom it must serve even in doubt.
+TEST_F(GrpcServiceTest, KnownGapACallerThatNamesNoFloorGoesBackWhenItReconnects) {
+  const auto version_on_new_connection = [&](uint64_t held, bool in_doubt) {
+    Start({});
+    TestCaller caller(address());
+    const int32_t id = caller.Start(kLookup, LookupOf(1));
+    Next().done(FakeAnswer({}, held, 1, in_doubt));
+    return VersionOf(caller.Await(id));
+  };
+  ASSERT_EQ(version_on_new_connection(2, /*in_doubt=*/false), 2U);
+  const uint64_t next = version_on_new_connection(1, /*in_doubt=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next, 1U), "next");
+}
+
+// Until the window opens, the router has had the same bytes as in NorDoesOneThatIsNotRead.
+TEST_F(GrpcServiceTest, KnownGapASlowCallerBehindAProxyLosesItsAnswerAtACutOver) {
+  TestCaller proxy(address());
+  const int32_t slow = proxy.Start(kLookup, LookupOf(kRowsInAMebibyte));
+  Next().Answer(1);
+  const int32_t other = proxy.Start(kLookup, LookupOf(0));
+  Next().Answer(2);
+  ASSERT_EQ(VersionOf(proxy.AwaitBesideUnreadCalls(other)), 2U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(proxy.calls[slow].was_reset), "was_reset");
 }
 
 TEST_F(GrpcServiceTest, ANewerAnswerWaitsUntilTheCallerHasAcknowledgedTheOlderOnes) {

@@ -289,10 +289,11 @@ Status Connection::AdvanceHandshake() {
     if (!done.ok() || !*done) return done.status();
     handshaking_ = false;
     peer_grant_ = tls_->peer();
-    share_.Join((peer_rights() & kBulkRights) == 0 ? handlers_.budget : handlers_.bulk_budget);
+    share_.Join((peer_rights() & kBulkRights) == 0 ? handlers_.budget : handlers_.bulk_budget, peer_holder(),
+                peer_host_);
   }
   if (accepted_) return {};
-  if ((peer_rights() & (kRouterRight | kControllerRight)) == 0)
+  if ((peer_rights() & kServerRights) == 0)
     return Error(Code::kPermissionDenied, "the server's certificate is a client's");
   Greet();
   return {};

@@ -48,11 +48,13 @@ std::optional<std::vector<std::string>> SubjectFields(const X509* certificate, i
 }
 
 Rights Implied(Rights named, std::string_view holder) {
-  // The first release had no router right, and gave its router.pem these two.
+  // The first release had only the node right for servers. These are its router.pem, and the node.pem that
+  // its controllers held too.
   if (holder == "router" && named == (kNodeRight | kReadRight)) named = kRouterRight;
-  if ((named & kNodeRight) != 0) return kNodeRight | kControllerRight | kRouterRight | kReadRight;
-  if ((named & kRouterRight) != 0) return kRouterRight | kReadRight;
-  return (named & kControllerRight) != 0 ? kControllerRight : named;
+  if (named == (kNodeRight | kReadRight | kPublishRight)) named |= kControllerRight;
+  const Rights roles = named & kServerRights;
+  if (roles == 0) return named;
+  return roles == kControllerRight ? roles : roles | kReadRight;
 }
 
 }  // namespace
@@ -80,8 +82,7 @@ Grant Grant::Of(const stack_st_X509* chain) {
   }
   grant.rights = Implied(named, grant.holder);
   if (grant.models.all() && (grant.rights & kAdminRight) == 0) grant.models = {{kDefaultModelName}};
-  if ((grant.rights & (kRouterRight | kControllerRight)) != 0 ||
-      std::ranges::count(grant.models.patterns, "*") > 0)
+  if ((grant.rights & kServerRights) != 0 || std::ranges::count(grant.models.patterns, "*") > 0)
     grant.models = {};
   for (int i = 0; i < sk_X509_num(chain); ++i) {
     tm end{};

@@ -19,11 +19,11 @@ using Rights = uint8_t;
 inline constexpr Rights kReadRight = 1;
 inline constexpr Rights kPublishRight = 2;
 inline constexpr Rights kAdminRight = 4;
-inline constexpr Rights kNodeRight = 8;     // a shard node; it includes the next two
-inline constexpr Rights kRouterRight = 16;  // it includes the first
+inline constexpr Rights kNodeRight = 8;     // a shard node; it includes the first
+inline constexpr Rights kRouterRight = 16;  // so does this
 inline constexpr Rights kControllerRight = 32;
-inline constexpr Rights kAnyRight =
-    kReadRight | kPublishRight | kAdminRight | kNodeRight | kRouterRight | kControllerRight;
+inline constexpr Rights kServerRights = kNodeRight | kRouterRight | kControllerRight;
+inline constexpr Rights kAnyRight = kReadRight | kPublishRight | kAdminRight | kServerRights;
 
 // "read or admin"
 std::string DescribeRights(Rights rights);

@@ -1,16 +1,21 @@
 // Bounds what all of a server's readers can make it hold by sending slowly, or by not reading.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <memory>
-#include <utility>
+#include <string_view>
 
+#include "base/clock.h"
 #include "base/memory_ledger.h"
 #include "base/status.h"
 
 namespace sheaf {
 
+// Whoever takes from it must leave room in proportion: a holder as much as it then has, and a caller a
+// sixteenth of what all its holders have. So a refusal falls on those that have most, and not on whoever asks
+// next. A holder weighs at most a third of the budget, and only the server's memory bounds the rest of it.
 class MemoryBudget {
  public:
   // Each holder has this much outside the budget, so ordinary traffic is refused only for want of memory.
@@ -19,9 +24,8 @@ class MemoryBudget {
   // By default, only the server's memory bounds it.
   explicit MemoryBudget(MemoryPart part = {}) : part_(part) {}
 
-  bool used_up() const {
-    return used_ >= part_.bytes() || !account_.Check(kFreeBytes, /*is_large=*/true).ok();
-  }
+  // Or has just refused somebody.
+  bool used_up() const;
 
   // One holder's part. Not thread-safe. With no budget it takes anything.
   class Share {
@@ -31,7 +35,8 @@ class MemoryBudget {
     Share& operator=(const Share&) = delete;
     ~Share() { Hold(0); }
 
-    void Join(std::shared_ptr<MemoryBudget> budget) { budget_ = std::move(budget); }
+    // A caller is a certificate's name on one host.
+    void Join(std::shared_ptr<MemoryBudget> budget, std::string_view name = {}, std::string_view host = {});
     bool is_counted() const { return held_ > kFreeBytes; }
     // Whether it is counted, and half of the budget is gone, or the server's memory.
     bool is_needed() const {
@@ -41,21 +46,9 @@ class MemoryBudget {
     Status CheckRoom(size_t bytes, bool is_large) const {
       return budget_ ? budget_->account_.Check(bytes, is_large) : Status();
     }
-    // kOverloaded, with no change, if this is more than before, and the others have used the budget up or the
+    // kOverloaded, with no change, if this is more than before, and would leave the others too little or the
     // server lacks the memory.
-    Status TryHold(size_t bytes) {
-      if (bytes <= held_ || !budget_) {
-        Hold(bytes);
-        return {};
-      }
-      if (const size_t limit = budget_->part_.bytes();
-          bytes > kFreeBytes && budget_->used_ - Counted(held_) >= limit)
-        return Error(Code::kOverloaded, "callers' requests and unread replies fill the server's budget of ",
-                     limit >> 20, " MiB");
-      SHEAF_TRY(budget_->account_.Take(bytes - held_, bytes > kFreeBytes));
-      Note(bytes);
-      return {};
-    }
+    Status TryHold(size_t bytes);
     // Whether or not it fits.
     void Hold(size_t bytes) {
       if (bytes == held_ || !budget_) return;
@@ -64,20 +57,24 @@ class MemoryBudget {
     }
 
    private:
-    static size_t Counted(size_t bytes) { return bytes > kFreeBytes ? bytes - kFreeBytes : 0; }
-    void Note(size_t bytes) {
-      if (const size_t change = Counted(bytes) - Counted(std::exchange(held_, bytes)); change != 0)
-        budget_->used_ += change;
-    }
+    size_t WeightOf(size_t bytes) const;
+    Status CheckShare(size_t bytes) const;
+    void Note(size_t bytes);
 
     std::shared_ptr<MemoryBudget> budget_;
+    std::atomic<size_t>* caller_weight_ = nullptr;
     size_t held_ = 0;
+    size_t weight_ = 0;
   };
 
  private:
   const MemoryPart part_;
   std::atomic<size_t> used_ = 0;  // beyond the free bytes
   MemoryAccount account_;         // with them
+  std::atomic<Time> refused_at_ = Time::min();
+  std::atomic<size_t> weight_ = 0;
+  // By the caller's hash, so that counting takes no lock and no memory. Two that collide count as one.
+  std::array<std::atomic<size_t>, 1021> caller_weights_{};
 };
 
 }  // namespace sheaf

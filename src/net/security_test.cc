@@ -131,6 +131,16 @@ class SecurityTest : public testing::Test {
     return {.ca = Pem(trusted), .cert = Pem(chain), .key = key};
   }
 
+  void AppendEmptyList(const std::string& path, const std::string& issuer, const std::string& signer) {
+    const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(X509_CRL_new(), X509_CRL_free);
+    X509* authority = holders_.at(issuer).certificate.get();
+    X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority));
+    X509_CRL_set1_lastUpdate(list.get(), X509_get0_notBefore(authority));
+    ASSERT_GT(X509_CRL_sign(list.get(), holders_.at(signer).key.get(), EVP_sha256()), 0);
+    const File file(BIO_new_file(path.c_str(), "a"), BIO_free);
+    PEM_write_bio_X509_CRL(file.get(), list.get());
+  }
+
   void EncryptKey(const Credentials& files, const std::string& name) {
     const File file(BIO_new_file(files.key.c_str(), "w"), BIO_free);
     std::string passphrase = "a passphrase";
@@ -273,7 +283,7 @@ TEST_F(SecurityTest, TheFirstReleasesServerCertificatesGetOnlyTheirRolesRights) 
   Sign("old", "ours", {"node", "read", "publish"});
   Sign("router", "ours", {"node", "read"});
   const auto server = Serve(AsShard(Of({"old"})));
-  EXPECT_EQ(*Ask(Of({"old"}), *server), kNodeRight | kControllerRight | kRouterRight | kReadRight);
+  EXPECT_EQ(*Ask(Of({"old"}), *server), kNodeRight | kControllerRight | kReadRight);
   EXPECT_EQ(*Ask(Of({"router"}), *server), kRouterRight | kReadRight);
   EXPECT_TRUE(Security::LoadForServer(Of({"router"}), Role::kRouter, "r").ok());
 }
@@ -283,8 +293,26 @@ TEST_F(SecurityTest, AControllersCertificateIsGoodForNothingElse) {
   for (const Role role : {Role::kShard, Role::kRouter})
     EXPECT_THAT(Security::LoadForServer(Of({"lead"}), role, "n").status().message(), HasSubstr("lacks"));
   EXPECT_TRUE(Security::LoadForServer(Of({"lead"}), Role::kController, "c").ok());
-  EXPECT_TRUE(Security::LoadForServer(Of({"node"}), Role::kController, "c").ok());
   EXPECT_EQ(*Ask(Of({"lead"}), *Serve(AsShard(Of({"node"})))), kControllerRight);
+}
+
+TEST_F(SecurityTest, ACertificateHasOnlyTheServersRolesThatItNames) {
+  Sign("all", "ours", {"node", "router", "controller"});
+  for (const Role role : {Role::kController, Role::kRouter}) {
+    EXPECT_THAT(Security::LoadForServer(Of({"node"}), role, "n").status().message(), HasSubstr("lacks"));
+    EXPECT_TRUE(Security::LoadForServer(Of({"all"}), role, "n").ok());
+  }
+  EXPECT_EQ(*Ask(Of({"node"}), *Serve(AsShard(Of({"all"})))), kNodeRight | kReadRight);
+}
+
+TEST_F(SecurityTest, ARevocationListInAnAuthoritysNameNeedsItsSignature) {
+  const auto load = [&](const std::string& signer) {
+    const Credentials files = Of({"node"});
+    AppendEmptyList(files.ca, "ours", signer);
+    return Security::LoadForServer(files, Role::kShard, "n").status();
+  };
+  EXPECT_TRUE(load("ours").ok());
+  EXPECT_THAT(load("sibling").message(), HasSubstr("not signed by"));
 }
 
 TEST_F(SecurityTest, ARoutersCertificateDoesNotPassAsANodes) {

@@ -24,7 +24,7 @@ Reachability::Reachability(Security security, Role role, const NodeInfo& self)
       rpc_(loop_, std::move(security), {.expected = AnyOf(role)}) {}
 
 void Reachability::Route(Server& server) {
-  const Rights rights = role_ == Role::kRouter ? kRouterRight : kControllerRight;
+  const Rights rights = RightsFor(role_) | kControllerRight;
   server.Handle(kGetProcessToken, rights, [this](const Bytes& asker, const Responder& responder) {
     const Result<ProcessToken> theirs = Decode<ProcessToken>(asker);
     if (theirs.ok() && theirs->name.empty()) NoteCalled();

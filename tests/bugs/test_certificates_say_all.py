@@ -1,6 +1,5 @@
 """Rights and dates are in the certificates alone."""
 
-import shutil
 from pathlib import Path
 
 import numpy as np
@@ -8,22 +7,29 @@ import pytest
 
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.checker.service import eventually
+from tests.bugs.test_left_by_first_release import passes_as_grpc_server
 from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.interfaces.support import SHEAF, run, running_cluster
-from tests.scenarios.support import Cluster, new_rows
+from tests.interfaces.test_revocation import revoke
+from tests.scenarios.support import Cluster
+from tests.scenarios.test_etcd_rights import run_etcdctl
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a node's right includes the other servers'")
-def test_a_nodes_key_does_not_run_a_router(unstarted: Cluster) -> None:
-    cluster, certs = unstarted, unstarted.path / "certs"
-    cluster.up("--shards", 1, "--routers", 1, "--router-threads", 1)
-    cluster.publish({"t": new_rows([1])})
-    cluster.kill(*cluster.names("router"))
-    for kind in ("pem", "key"):
-        shutil.copy(certs / f"node.{kind}", certs / f"router.{kind}")
-    cluster.manage("start", *cluster.names("router"))
-    must_hold(not eventually(lambda: cluster.lookup({"t": [1]}, "--routed").code == "ok", 90), "it serves")
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the caller's own library judges the server")
+def test_a_revoked_routers_key_does_not_pass_with_grpc_callers(tmp_path: Path) -> None:
+    run(SHEAF, "certs", "--dir", tmp_path)
+    assert passes_as_grpc_server(tmp_path, "router")
+    run(SHEAF, "certs", "--dir", tmp_path, "--revoke", tmp_path / "router.pem")
+    must_hold(not passes_as_grpc_server(tmp_path, "router"), "a caller took a thief for a router")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="etcd heeds no list on open connections")
+def test_a_key_for_etcd_can_be_revoked(unstarted: Cluster) -> None:
+    cluster, certs = unstarted, unstarted.path / "certs" / "etcd"
+    cluster.up("--shards", 1, "--routers", 0)
+    assert run_etcdctl(cluster, "put key before").returncode == 0
+    revoke(certs, certs / "controller.pem")
+    must_hold(run_etcdctl(cluster, "put key after").returncode != 0, "it wrote")
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it runs none of Sheaf's code")

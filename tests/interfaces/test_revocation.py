@@ -118,6 +118,17 @@ def test_a_revoked_server_is_passed_over_and_does_not_start(tmp_path: Path) -> N
             run(SHEAF, "cluster", "start", "--dir", cluster.folder, name)
 
 
+def test_a_nodes_key_runs_no_other_server(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 1) as cluster:
+        for role in ("router", "controller"):
+            name = cluster.processes(role)[0]["name"]
+            run(SHEAF, "cluster", "stop", "--dir", cluster.folder, name)
+            for stolen, file in zip(cluster.certificate("node"), cluster.certificate(role), strict=True):
+                shutil.copy(stolen, file)
+            with pytest.raises(AssertionError, match=f"lacks the {role} right"):
+                run(SHEAF, "cluster", "start", "--dir", cluster.folder, name)
+
+
 def test_revocations_add_up_and_mistakes_change_nothing(tmp_path: Path) -> None:
     certs, other = tmp_path / "certs", tmp_path / "other"
     for folder in (certs, other):

@@ -96,9 +96,11 @@ class TestCaller {
     while (!calls.at(id).code && Receive()) Send();
     return calls.at(id);
   }
-  // Reads 64 KiB at most.
-  void ReadOnce() {
-    if (Receive()) Send();
+  // Reads 64 KiB at most. False once the server has hung up.
+  bool ReadOnce() {
+    const bool open = Receive();
+    if (open) Send();
+    return open;
   }
   void AwaitGoAways(size_t count) {
     while (go_aways.size() < count && Receive()) Send();
