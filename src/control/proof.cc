@@ -307,7 +307,8 @@ bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   reply.send_catalog = IsAheadInForce(report.known) || HasNews(report.known);
   reply.send_witnessed = IsAhead(witness.synced.stored);
   // etcd's word is not enough, since it may have been restored.
-  reply.vouches = SpeaksForWitnesses() && !IsAhead(report.known);
+  reply.was_proven = term_.saved && !IsAhead(report.known);
+  reply.vouches = reply.was_proven && SpeaksForWitnesses();
   if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot)
     reply.promise = term_.ballot;
   if (pending_ && witness.taken.stored != pending_->stamp &&

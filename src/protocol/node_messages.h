@@ -229,9 +229,10 @@ struct HeartbeatReply {
   std::set<std::string> absent_peers;
   bool witnesses_lost = false;  // so many are absent or wiped that none can be replaced
   CutOverTimes cut_overs;
+  bool was_proven = false;  // like `vouches`, but the witnesses may since have gone, so it gives no lease
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
                catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers,
-               witnesses_lost, cut_overs)
+               witnesses_lost, cut_overs, was_proven)
 };
 
 }  // namespace sheaf

@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kLateAfter = kHeartbeatHold + 250ms;
 // An answer that travels for longer than this is as much older when it arrives.
 constexpr Duration kJourneyAllowed = 150ms;
-static_assert(kJourneyAllowed + kAnswerLasts < kNodeLease);
+// The rest is for clocks whose rates differ.
+static_assert(kNodeLease - (kJourneyAllowed + kAnswerLasts) >= 100ms);
 constexpr Duration kPauseBetweenControllers = 10ms;
 constexpr Duration kPauseBetweenRounds = 300ms;
 // Keeps a leader that answers at once, with nothing that this node can use, from causing a busy loop.
@@ -48,13 +49,13 @@ ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Wi
 
 void ControllerLink::Start() { Send(); }
 
-bool ControllerLink::in_contact() const {
-  return heard_at_ && context_.host.LeaseNow() - *heard_at_ < kContactTimeout;
+bool ControllerLink::IsRecent(std::optional<Time> time) const {
+  return time && context_.host.LeaseNow() - *time < kContactTimeout;
 }
 
-bool ControllerLink::vouched() const {
-  return vouched_at_ && context_.host.LeaseNow() - *vouched_at_ < kContactTimeout;
-}
+bool ControllerLink::in_contact() const { return IsRecent(heard_at_); }
+bool ControllerLink::vouched() const { return IsRecent(vouched_at_); }
+bool ControllerLink::has_proven_leader() const { return vouched() || IsRecent(proven_at_); }
 
 bool ControllerLink::is_late() const {
   return !leased_at_ || context_.host.LeaseNow() - *leased_at_ > kLateAfter;
@@ -164,6 +165,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
   const std::chrono::milliseconds held(std::min<uint64_t>(reply.held_ms.value_or(0), took / 1ms));
   const std::optional<Time> given_at = std::min<Time>(now, sent_at + held + kJourneyAllowed);
   if (reply.refusal.ok()) heard_at_ = std::max(heard_at_, given_at);
+  if (reply.was_proven) proven_at_ = std::max(proven_at_, given_at);
   if (reply.vouches) vouched_at_ = std::max(vouched_at_, given_at);
   bool fruitful = Obey(reply, *given_at);
   if (sequence <= answered_) return;
@@ -171,7 +173,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
   SetRefusal(reply.refusal);
   send_catalog_ = reply.send_catalog;
   if (!refusal_.ok()) {
-    vouched_at_ = leased_at_ = std::nullopt;
+    proven_at_ = vouched_at_ = leased_at_ = std::nullopt;
     catalogs_.HoldAfter(0);
     return send_catalog_ ? Send() : SendAfter(kHeartbeatHold);
   }

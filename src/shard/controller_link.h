@@ -32,9 +32,15 @@ class ControllerLink {
   // Whether a leader has answered lately.
   bool in_contact() const;
 
-  // Whether one has lately said that the witnesses have proved its catalog.
+  // Whether it has since tried each controller in vain.
+  bool finds_no_leader() const { return failures_ >= controllers_.size(); }
+
+  // Whether a leader has lately said that the witnesses have proved its catalog.
   bool vouched() const;
-  // By LeaseNow(): until when that word lasts. It counts only if the node took the catalog that came with it.
+  // The same, though most of them may since have gone. No other leader of its etcd can know better.
+  bool has_proven_leader() const;
+  // By LeaseNow(): until when a leader's vouching lasts. It counts only if the node took the catalog that
+  // came with it.
   Time lease_end() const { return leased_at_ ? *leased_at_ + kAnswerLasts : Time::min(); }
   // Whether it should have been renewed by now.
   bool is_late() const;
@@ -73,6 +79,7 @@ class ControllerLink {
   void TakeAnswer();
   void OnReply(uint64_t sequence, Time sent_at, const HeartbeatReply& reply);
   bool Obey(const HeartbeatReply& reply, Time given_at);
+  bool IsRecent(std::optional<Time> time) const;
   void SetRefusal(const Status& refusal);
   void FindControllers();
   void OnFailure(const Status& error);
@@ -102,6 +109,7 @@ class ControllerLink {
   bool nudged_ = false;
   bool backing_off_ = false;
   std::optional<Time> heard_at_;
+  std::optional<Time> proven_at_;
   std::optional<Time> vouched_at_;
   std::optional<Time> leased_at_;
   bool refused_by_heir_ = false;

@@ -42,6 +42,14 @@ bool AddsAddress(const Catalog& offered, const Catalog& known) {
   return !std::ranges::includes(locate_servers(known), locate_servers(offered));
 }
 
+bool MovesAnother(const Catalog& offered, const Catalog& known, const std::string& self) {
+  return std::ranges::any_of(known.members, [&](const auto& member) {
+    const auto theirs = offered.members.find(member.first);
+    return member.first != self && theirs != offered.members.end() &&
+           theirs->second.node.info.address != member.second.node.info.address;
+  });
+}
+
 }  // namespace
 
 Gossip::Gossip(NodeContext& context, CatalogKeeper& catalogs, const Witness& witness,
@@ -56,18 +64,15 @@ void Gossip::Start() {
   context_.host.After(kHeadStartForControllers, [this] { BeginRound(); });
 }
 
-bool Gossip::HasBetterSources() const {
-  return catalogs_.known().stamp.published > 0 && (!compared_ || IsBorneOut());
-}
-
 bool Gossip::IsOfCopy(const DiskAddresses& witnesses) const {
   const DiskAddresses own = LocateWitnesses(catalogs_.known());
   const auto is_elsewhere = [&](const auto& disk) {
     const auto theirs = witnesses.find(disk.first);
-    return theirs != witnesses.end() && theirs->second != disk.second;
+    return theirs != witnesses.end() && theirs->second != disk.second &&
+           theirs->second != context_.options.self.info.address;
   };
-  return HasSeenElsewhere(witnesses) ||
-         (HasBetterSources() && 2 * std::ranges::count_if(own, is_elsewhere) > std::ssize(own));
+  const int64_t moved = catalogs_.known().stamp.published > 0 ? std::ranges::count_if(own, is_elsewhere) : 0;
+  return HasSeenElsewhere(witnesses) || (IsBorneOut() ? 2 * moved > std::ssize(own) : moved > 0);
 }
 
 bool Gossip::HasSeenElsewhere(const DiskAddresses& disks) const {
@@ -95,10 +100,13 @@ bool Gossip::MayTakeFromCaller(const Catalog& offered) const {
   if (offered.stamp == witness_.report().taken.stored) return true;
   if (HasMetLeaderOf(offered.stamp) && !AddsAddress(offered, known)) return true;
   if (link_.vouched() || HasSeenElsewhere(LocateWitnesses(offered))) return false;
+  if (known.stamp.published == 0 || known.witnesses.empty()) return true;
+  if (!compared_ || !link_.finds_no_leader()) return false;
+  // Alone, it cannot tell a move from a copy. Its answers are marked until a seed or a controller tells it.
+  if (!IsBorneOut()) return !MovesAnother(offered, known, context_.name());
   // Only a witness whose loss was accepted has nobody else to hear that from.
   const bool is_witness = std::ranges::count(known.witnesses, context_.name(), &WitnessId::name) > 0;
-  return !HasBetterSources() || known.witnesses.empty() ||
-         (is_witness && !KeepsMostWitnesses(offered, known));
+  return is_witness && !KeepsMostWitnesses(offered, known);
 }
 
 void Gossip::OnOtherCluster(const std::string& address, bool is_heir) {
@@ -158,7 +166,7 @@ bool Gossip::IsCatchingUp() const {
 
 bool Gossip::HasPeers() const { return lonely_rounds_ < kMostLonelyRounds && !left_behind(); }
 
-bool Gossip::up_to_date() const { return link_.vouched() || (HasPeers() && IsBorneOut()); }
+bool Gossip::up_to_date() const { return link_.has_proven_leader() || (HasPeers() && IsBorneOut()); }
 
 Time Gossip::LeaseEnd() const {
   // No leader waits for a node that it does not list.

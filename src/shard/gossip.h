@@ -32,7 +32,7 @@ class Gossip {
 
   // Whether a leader with these witnesses is of a restored copy of the cluster, which knows the original's
   // addresses. One disk cannot be in two places: it has one that has just answered us at another address, or
-  // most of our witnesses' elsewhere, though a leader or they bear out our catalog, or have yet to be asked.
+  // most of our witnesses' elsewhere, or any of them while nobody bears out our catalog.
   // A recovery alone shows nothing, since nodes whose loss was accepted bear each other out.
   bool IsOfCopy(const DiskAddresses& witnesses) const;
 
@@ -50,8 +50,8 @@ class Gossip {
   // Nor while a peer's history has gone on without its own.
   bool has_compared() const { return (compared_ && !left_behind()) || link_.vouched(); }
 
-  // Whether a leader with proof, or most of the catalog's witnesses, have lately had the chance to correct
-  // its catalog. Other peers may have missed the same versions.
+  // Whether a leader that has had proof, or most of the catalog's witnesses, have lately had the chance to
+  // correct its catalog. Other peers may have missed the same versions.
   bool up_to_date() const;
   // By LeaseNow(): until when no publish or removal can return that the node has not heard of. That is
   // kAnswerLasts after it asked, and most witnesses' own disks had stored nothing that it lacks. A leader
@@ -95,7 +95,6 @@ class Gossip {
   bool left_behind() const;
   bool IsGivenUp() const;
   bool IsBorneOut() const;
-  bool HasBetterSources() const;
   bool IsInDoubt() const;
   bool Abstains() const;
   bool IsCatchingUp() const;

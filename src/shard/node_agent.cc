@@ -400,7 +400,8 @@ void NodeAgent::UpdateMetrics() const {
 }
 
 void NodeAgent::Describe(Heartbeat& heartbeat) const {
-  heartbeat.vitals = context_.options.vitals(catalogs_.known());
+  context_.options.watch_skipped(catalogs_.known().Skipped());
+  heartbeat.vitals = context_.options.vitals();
   heartbeat.misses_are_faults = context_.options.misses_are_faults();
   disk_watch_.Describe(heartbeat);
   if (!witness_.unread().ok()) heartbeat.vitals.troubles.push_back(witness_.unread().message());
@@ -518,7 +519,7 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
     }
     case kLeaderNotice: {
       SHEAF_ASSIGN(const auto notice, DecodeRequest<LeaderNotice>(request));
-      if (!link_.vouched() && !gossip_.IsOfCopy(notice.witnesses)) link_.OnLeaderAt(notice.address);
+      if (link_.finds_no_leader() && !gossip_.IsOfCopy(notice.witnesses)) link_.OnLeaderAt(notice.address);
       ReplyWith(reply, {});
       return {};
     }

@@ -30,7 +30,9 @@ struct NodeOptions {
   Duration scrub_interval = 1h;                       // one pass over all of the node's disk and memory
   size_t loading_threads = 1;
   uint64_t index_seed = RandomSeed();  // apart from NodeContext::random, whose numbers others see
-  std::function<Vitals(const Catalog& known)> vitals = [](const Catalog&) { return Vitals(); };
+  std::function<Vitals()> vitals = [] { return Vitals(); };
+  // Is given the known catalog's skipped numbers, so that `vitals` can say if a reader names one.
+  std::function<void(NumberSet)> watch_skipped = [](const NumberSet&) {};
   std::function<std::optional<uint64_t>()> free_disk_bytes;        // optional; it may block
   std::function<bool()> misses_are_faults = [] { return false; };  // as AddressGuard says
   // Whether the catalog's other nodes have reached this one at its address. It is asked until they have.

@@ -72,9 +72,9 @@ Status RunShard(const ConfigFile& file) {
   SHEAF_TRY(file.Check());
   SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kShard));
   settings.node.cluster_name = security.identity().cluster().name;
-  settings.node.vitals = [security](const Catalog& known) {
-    security.identity().SetSkipped(known.Skipped());
-    return TakeVitals(security);
+  settings.node.vitals = [security] { return TakeVitals(security); };
+  settings.node.watch_skipped = [security](NumberSet skipped) {
+    security.identity().SetSkipped(std::move(skipped));
   };
 
   PrepareServerProcess();

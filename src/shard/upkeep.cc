@@ -61,7 +61,7 @@ void Upkeep::RecordPurgeDue(int64_t due_s) {
       [] {});
 }
 
-int64_t Upkeep::UnixSeconds() const { return context_.options.vitals(Catalog()).unix_s; }
+int64_t Upkeep::UnixSeconds() const { return context_.options.vitals().unix_s; }
 
 void Upkeep::Purge() {
   context_.host.Run(

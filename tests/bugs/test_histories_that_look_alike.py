@@ -94,3 +94,15 @@ def test_publishing_resumes_after_one_reboot_beside_a_dead_witness(unstarted: Cl
     reply = cluster.ask("publish", cluster.folder(rows()))
     assert reply.code == "ok" or "witnesses" in reply.err, reply
     must_hold(reply.code == "ok", reply)
+
+
+def test_publishing_resumes_after_a_power_cut_that_one_witness_does_not_survive(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up(*SHAPE)
+    cluster.publish(rows())
+    cluster.await_health()
+    cluster.kill(*cluster.processes())
+    cluster.start(*cluster.control_plane(), *SEATED[1:])
+    reply = cluster.ask("publish", cluster.folder(rows()))
+    assert reply.code == "ok" or "witnesses" in reply.err, reply
+    must_hold(reply.code == "ok", reply)

@@ -8,6 +8,7 @@ import numpy as np
 
 import sheaf
 from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run, wait_until
+from tests.scenarios.support import readiness_at
 
 ALERTS = ROOT / "deploy" / "prometheus"
 
@@ -37,9 +38,10 @@ def test_every_role_is_ready_and_exports_what_the_alerts_and_the_manual_name(
     sheaf.publish(cluster, {table: np.ones((1, 1), np.uint8)})
     client.lookup({table: [0]}, deadline_ms=DEADLINE_MS)
     wait_until(lambda: f'"{table}"' in get(http_addresses(cluster)[cluster.status()["leader"]], "/metrics"))
+    addresses = http_addresses(cluster).values()
+    wait_until(lambda: set(map(readiness_at, addresses)) == {"ready\n"})
     exported: set[str] = set()
-    for address in http_addresses(cluster).values():
-        assert get(address, "/ready") == "ready\n"
+    for address in addresses:
         metrics = get(address, "/metrics")
         run("promtool", "check", "metrics", input=metrics)
         exported |= set(re.findall(r"\bsheaf_\w+", metrics))

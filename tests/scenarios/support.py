@@ -1,6 +1,7 @@
 """Small real clusters, and tables that know what they should read as."""
 
 import itertools
+import urllib.error
 import urllib.request
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -41,6 +42,18 @@ def save(folder: Path, table: Table, suffix: str = "", dtype: str = "<f4") -> No
 
 def replicas(shard: int, numbers: Sequence[int] = (0, 1, 2)) -> list[str]:
     return [f"shard-{shard}-{number}" for number in numbers]
+
+
+def readiness_at(http_address: str) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(f"http://{http_address}/ready", timeout=PATIENCE_S) as page:
+            return str(page.read().decode())
+    except urllib.error.HTTPError as refusal:
+        with refusal:
+            return refusal.read().decode()
+    except OSError as error:
+        return str(error)
 
 
 class Cluster(LocalCluster):
@@ -100,6 +113,9 @@ class Cluster(LocalCluster):
 
     def control_plane(self) -> list[str]:
         return self.names("controller", "etcd")
+
+    def readiness(self, process: str) -> str:
+        return readiness_at(self.processes()[process]["http_address"])
 
     def metric(self, process: str, name: str) -> float:
         """Of a process of this cluster; 0 until it is first counted."""

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import eventually
 from tests.scenarios.restoring import start_stamped
 from tests.scenarios.support import Cluster, new_rows, replicas
@@ -95,7 +94,7 @@ def has_refused_the_copy(live: Cluster, name: str, caller: str) -> bool:
     return f"refused a caller: another cluster: {caller}" in (live.path / "logs" / f"{name}.log").read_text()
 
 
-def let_the_copy_call_a_lone_spare(live: Cluster, copy: Cluster) -> None:
+def leave_the_spare_alone_with_the_copy(live: Cluster, copy: Cluster) -> None:
     """A node with no leader calls the other members as soon as it starts."""
     spare = spare_of(live)
     copy.kill(*copy.processes())
@@ -103,16 +102,12 @@ def let_the_copy_call_a_lone_spare(live: Cluster, copy: Cluster) -> None:
     (live.path / "logs" / f"{spare}.log").write_text("")
     live.start(spare)
     copy.start(*SEATED)
-    assert eventually(
-        lambda: (
-            has_refused_the_copy(live, spare, "shard node") or live.metric(spare, "sheaf_shard_version") > 1
-        )
-    )
 
 
 @STAMPED
 def test_a_copy_does_not_replace_a_cluster_whose_witnesses_were_down(live: Cluster, copy: Cluster) -> None:
-    let_the_copy_call_a_lone_spare(live, copy)
+    leave_the_spare_alone_with_the_copy(live, copy)
+    assert eventually(lambda: has_refused_the_copy(live, spare_of(live), "shard node"))
     assert live.metric(spare_of(live), "sheaf_shard_version") == 1
     live.start(*SEATED)
     time.sleep(GOSSIP_S)
@@ -123,24 +118,20 @@ def test_a_copy_does_not_replace_a_cluster_whose_witnesses_were_down(live: Clust
 
 
 @UNSTAMPED
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it looks as if the witnesses had moved")
 def test_a_lone_spare_does_not_take_an_unstamped_copy_for_its_own(live: Cluster, copy: Cluster) -> None:
-    let_the_copy_call_a_lone_spare(live, copy)
-    version = live.metric(spare_of(live), "sheaf_shard_version")
-    must_hold(version == 1, version)
+    leave_the_spare_alone_with_the_copy(live, copy)
 
+    def has_followed() -> bool:
+        return live.metric(spare_of(live), "sheaf_shard_version") > 1
 
-@UNSTAMPED
-def test_a_spare_that_has_does_not_pass_it_on(live: Cluster, copy: Cluster) -> None:
-    let_the_copy_call_a_lone_spare(live, copy)
-    live.start(*SEATED)
-    time.sleep(GOSSIP_S)
-    live.start(*live.names("controller"))
+    assert not eventually(has_followed, GOSSIP_S)
+    copy.start(*copy.control_plane())
+    assert not eventually(has_followed, GOSSIP_S)
+    live.start(*SEATED, *live.names("controller"))
 
-    assert eventually(
-        lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare_of(live)]]
-    )
-    assert [live.metric(name, "sheaf_shard_version") for name in SEATED] == [1, 1, 1]
+    live.await_health()
+    assert not live.status()["other_histories"]
+    live.assert_serves(1, REAL)
 
 
 @STAMPED

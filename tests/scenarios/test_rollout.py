@@ -3,8 +3,6 @@
 import socket
 import subprocess
 import threading
-import urllib.error
-import urllib.request
 from collections.abc import Iterator
 from contextlib import ExitStack
 
@@ -12,9 +10,9 @@ import pytest
 
 import sheaf
 from sheaf.client import LookupPath
-from tests.checker.service import PATIENCE_S, PROGRAMS, eventually
+from tests.checker.service import PROGRAMS, eventually
 from tests.interfaces.support import held_port
-from tests.scenarios.support import DEADLINE, Cluster, Table, new_rows, replicas
+from tests.scenarios.support import DEADLINE, Cluster, Table, new_rows, readiness_at, replicas
 
 READY = "ready\n"
 # A copy of 2,000 wide rows then takes a second.
@@ -37,17 +35,7 @@ class Orchestrator:
         return self.cluster
 
     def readiness(self, name: str) -> str:
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            with opener.open(
-                f"http://{self.processes[name]['http_address']}/ready", timeout=PATIENCE_S
-            ) as page:
-                return str(page.read().decode())
-        except urllib.error.HTTPError as refusal:
-            with refusal:
-                return refusal.read().decode()
-        except OSError as error:
-            return str(error)
+        return readiness_at(self.processes[name]["http_address"])
 
     def await_ready(self, *names: str) -> None:
         def all_say() -> set[str]:

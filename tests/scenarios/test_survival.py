@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from tests.checker.service import eventually, finish
-from tests.scenarios.support import EITHER_MODEL, Cluster, Tables, new_rows, replicas, rows_of
+from tests.scenarios.support import DEADLINE, EITHER_MODEL, Cluster, Tables, new_rows, replicas, rows_of
 
 
 def publish_two(cluster: Cluster) -> dict[int, Tables]:
@@ -202,3 +202,45 @@ def test_with_etcd_and_one_replica_of_each_of_five_shards_wiped_it_heals_unaided
     cluster.await_health()
     assert_serves_all(cluster, versions)
     assert cluster.publish({"a": new_rows([1])}, "--delta") == 3
+
+
+def test_a_last_survivor_that_restarts_with_the_controllers_serves_but_is_not_ready(
+    unstarted: Cluster,
+) -> None:
+    cluster, survivor, tables = unstarted, "shard-0-0", {"t": new_rows(range(10))}
+    cluster.up("--shards", 1, "--routers", 1, "--router-threads", 1)
+    version = cluster.publish(tables)
+    cluster.await_health()
+    cluster.kill(*cluster.names("shard", "router", "controller"))
+    cluster.start(survivor, *cluster.names("router", "controller"))
+
+    cluster.assert_serves(version, tables)
+    assert cluster.lookup({"t": [7]}, *DEADLINE).json()["in_doubt"]
+    assert eventually(lambda: "still the newest" in cluster.readiness(survivor)), cluster.readiness(survivor)
+    cluster.start(*replicas(0, (1, 2)))
+    assert eventually(lambda: cluster.readiness(survivor) == "ready\n"), cluster.readiness(survivor)
+
+
+def test_nodes_whose_loss_was_accepted_mark_their_answers(unstarted: Cluster) -> None:
+    cluster, (kept, *lost) = unstarted, replicas(0)
+    cluster.up("--shards", 1, "--routers", 0)
+    cluster.publish({"t": new_rows(range(10))}, "--model", "dropped")
+    cluster.await_health()
+    cluster.freeze(*lost)
+    assert eventually(lambda: cluster.status()["awaited"] == lost)
+    cluster.ask("recover", "--accept-loss", *lost).json()
+    cluster.ask("drop-model", "--force", "dropped").json()
+    cluster.kill(kept, *cluster.control_plane())
+    cluster.signal(signal.SIGCONT, *lost)
+
+    marks: list[bool] = []
+
+    def answers() -> bool:
+        reply = cluster.lookup({"t": [1]}, "--model", "dropped", *DEADLINE)
+        marks.extend([reply.json()["in_doubt"]] if reply.code == "ok" else [])
+        return reply.code == "ok"
+
+    assert eventually(answers)
+    rounds_of_gossip_s = 6
+    assert not eventually(lambda: answers() and not all(marks), rounds_of_gossip_s)
+    assert all(marks)

@@ -18,11 +18,14 @@ if(SHEAF_TESTS)
   add_test(NAME read_error_simulation COMMAND sheaf-sim --first 3000000 --seeds 150)
   add_test(NAME memory_simulation COMMAND sheaf-sim --first 4000000 --seeds 100)
   add_test(NAME restore_simulation COMMAND sheaf-sim --first 5000000 --seeds 150)
+  add_test(NAME clone_simulation COMMAND sheaf-sim --first 6000000 --seeds 60)
+  add_test(NAME left_out_simulation COMMAND sheaf-sim --first 7000000 --seeds 30)
   add_test(NAME handover_simulation COMMAND sheaf-sim --first 9000000 --seeds 60)
   add_executable(scale_check scale_check.cc)
   target_link_libraries(scale_check PRIVATE control_test_cluster GTest::gtest_main)
   add_test(NAME scale COMMAND scale_check)
   set_tests_properties(simulation handover_simulation rollout_simulation
                        old_disk_simulation read_error_simulation
-                       memory_simulation restore_simulation scale PROPERTIES LABELS release_only)
+                       memory_simulation restore_simulation clone_simulation
+                       left_out_simulation scale PROPERTIES LABELS release_only)
 endif()

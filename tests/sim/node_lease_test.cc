@@ -1,4 +1,6 @@
 // When a node may answer without a mark, and whose catalog it believes.
+#include <gtest/gtest-spi.h>
+
 #include "sim/test_nodes.h"
 
 namespace sheaf::sim {
@@ -205,6 +207,34 @@ TEST_F(NodeLeaseTest, ANodeWithALeaderTakesNoOtherLeadersCatalogFromACaller) {
   Catalog copy = Rehearsed();
   copy.witnesses = {{"c", {9, 9}}};
   EXPECT_FALSE(TakesFromCaller(copy));
+}
+
+TEST_F(NodeLeaseTest, NorDoesOneThatHasJustStartedOrWhoseLeaderLacksProof) {
+  Catalog copy = Rehearsed();
+  copy.witnesses = {{"c", {9, 9}}};
+  nodes_[0]->Kill(/*power_cut=*/false);
+  nodes_[0]->Start();
+  EXPECT_FALSE(TakesFromCaller(copy));
+  answer_.vouches = false;
+  Lead();
+  EXPECT_FALSE(TakesFromCaller(copy));
+}
+
+TEST_F(NodeLeaseTest, NorDoesOneThatHearsNobodyIfAMemberHasMoved) {
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(kAmpleTime);
+  Catalog copy = Rehearsed();
+  EXPECT_FALSE(TakesFromCaller(copy));
+  copy.members = catalog().members;
+  EXPECT_TRUE(TakesFromCaller(copy));
+}
+
+// Open: journal/histories-that-look-alike.md. The next test but one ends with the harmless run.
+TEST_F(NodeLeaseTest, KnownGapWitnessesWithNoLeaderDoNotGiveWayToACopyOfADeadNode) {
+  nodes_[2]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(kAmpleTime);
+  const bool is_taken = TakesFromCaller(Rehearsed());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_taken), "is_taken");
 }
 
 TEST_F(NodeLeaseTest, AMemberThatHasGoneOverToACopyTakesNoOtherWithIt) {

@@ -260,6 +260,14 @@ class RecoveredCallerTest : public NodeTest {
 
   void Move(const std::string& name) { control_.catalog.members.at(name).node.info.address = "new-" + name; }
 
+  void AnswerAtSeed() {
+    nodes_[1]->Kill(/*power_cut=*/false);
+    network_.Listen(
+        "host-b", life_,
+        [news = Encode(control_.News())](uint16_t, const Bytes&, const ReplyTask& reply) { reply(news); });
+    simulator_.RunFor(kAmpleTime);
+  }
+
   bool FollowsNotice() {
     network_.Listen("leader", life_, [this](uint16_t, const Bytes&, const ReplyTask& reply) {
       called_leader_ = true;
@@ -284,15 +292,34 @@ TEST_F(RecoveredCallerTest, NodesWhoseLossWasAcceptedGiveWay) {
   for (const auto& node : nodes_) EXPECT_EQ(node->agent().catalog().stamp, control_.catalog.stamp);
 }
 
-TEST_F(RecoveredCallerTest, ANodeFollowsWitnessesThatHaveLeftTheirAddresses) {
+TEST_F(RecoveredCallerTest, ANodeFollowsWitnessesThatHaveLeftTheirAddressesOnceASeedSaysSo) {
   for (const size_t node : {1, 2}) {
     nodes_[node]->Kill(/*power_cut=*/false);
     Move(infos_[node].name);
   }
   simulator_.RunFor(30s);
-  EXPECT_TRUE(FollowsNotice());
+  EXPECT_FALSE(FollowsNotice());
   TellAll();
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp, original_);
+  EXPECT_EQ(nodes_[0]->health(), Health::kCutOff);
+
+  AnswerAtSeed();
   EXPECT_EQ(nodes_[0]->agent().catalog().stamp, control_.catalog.stamp);
+  EXPECT_TRUE(FollowsNotice());
+}
+
+TEST_F(RecoveredCallerTest, ANodeThatHearsNobodyFollowsControllersThatAloneHaveMoved) {
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(30s);
+  EXPECT_TRUE(FollowsNotice());
+}
+
+TEST_F(RecoveredCallerTest, ANodeThatHasJustStartedTriesItsOwnControllersFirst) {
+  nodes_[0]->Kill(/*power_cut=*/false);
+  network_.Listen("nobody", life_, [](uint16_t, const Bytes&, const ReplyTask&) {});
+  nodes_[0]->Start();
+  EXPECT_FALSE(FollowsNotice());
+  EXPECT_TRUE(FollowsNotice());
 }
 
 TEST_F(RecoveredCallerTest, ACopyWhoseFirstNodeAloneHasStartedIsNotHeeded) {
@@ -306,11 +333,7 @@ TEST_F(RecoveredCallerTest, NoCallerBringsAnAddressToANodeThatHearsItsWitnesses)
   Catalog& catalog = control_.catalog;
   catalog.members["d"].node.info = {"d", "host-d"};
   catalog.routers = {{"r", "host-r"}};
-  nodes_[1]->Kill(/*power_cut=*/false);
-  network_.Listen(
-      "host-b", life_,
-      [news = Encode(control_.News())](uint16_t, const Bytes&, const ReplyTask& reply) { reply(news); });
-  simulator_.RunFor(kAmpleTime);
+  AnswerAtSeed();
   ASSERT_EQ(nodes_[0]->agent().catalog().stamp, catalog.stamp);
 
   const auto is_taken = [&, members = catalog.members, routers = catalog.routers] {
@@ -336,11 +359,7 @@ TEST_F(RecoveredCallerTest, TheCatalogOfACopyIsTakenOnlyFromAPeerThatTheNodeAske
   EXPECT_FALSE(FollowsNotice());
   TellAll();
   for (const auto& node : nodes_) EXPECT_EQ(node->agent().catalog().stamp, original_);
-  nodes_[1]->Kill(/*power_cut=*/false);
-  network_.Listen(
-      "host-b", life_,
-      [news = Encode(control_.News())](uint16_t, const Bytes&, const ReplyTask& reply) { reply(news); });
-  simulator_.RunFor(kAmpleTime);
+  AnswerAtSeed();
   EXPECT_EQ(nodes_[0]->agent().catalog().stamp, control_.catalog.stamp);
 }
 

@@ -25,6 +25,22 @@ TEST_F(NodeUpkeepTest, RestartsDoNotPutOffAPurge) {
   EXPECT_FALSE(HasFirstSegment());
 }
 
+TEST_F(NodeUpkeepTest, APurgeDoesNotHideTheSkippedNumbersFromReaders) {
+  bool were_watched = false;
+  options_.watch_skipped = [&](const NumberSet& skipped) {
+    EXPECT_TRUE(skipped.Contains(500) || !were_watched);
+    were_watched = were_watched || skipped.Contains(500);
+  };
+  StartNodes();
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  control_.catalog.SkipTo(1000);
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  nodes_[0]->MoveClock(24h);
+  Restart(0);
+  simulator_.RunFor(1min);
+  EXPECT_TRUE(were_watched);
+}
+
 TEST_F(NodeUpkeepTest, AnOpenDraftDoesNotSlowASweepThatIsOverdue) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(400'000, 0));

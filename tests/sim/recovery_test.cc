@@ -474,6 +474,28 @@ TEST_P(RecoveryTest, ALeaderOnARestoredEtcdDoesNotMakeAStaleNodeReady) {
   EXPECT_EQ(Node(stale[0]).agent().catalog().stamp.published, 2);
 }
 
+TEST_P(RecoveryTest, ALeaderThatHasLostItsWitnessesLetsARestartedNodeGetReadyButGivesItNoLease) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  Kill(seated);
+  Wait();
+  Start({seated[0]});
+  EXPECT_FALSE(world_->simulator.RunUntil(kAmpleTime, [&] { return !MayBeStale(Node(seated[0]).health()); }));
+  EXPECT_EQ(Node(seated[0]).agent().Ready().ToString(), "ok");
+}
+
+TEST_P(RecoveryTest, EmptyDisksBesideADeadWitnessGetReadyHoweverFarApartTheyStart) {
+  Found({.shards = 1, .replicas = 3});
+  const Names wiped = {Seated(0)[0], Seated(0)[1]};
+  Kill(Seated(0));
+  for (const std::string& name : wiped) {
+    Destroy(name);
+    Start({name});
+    Wait();
+  }
+  for (const std::string& name : wiped) EXPECT_EQ(Node(name).agent().Ready().ToString(), "ok") << name;
+}
+
 TEST_P(RecoveryTest, ANodeThatHasLostOnlyTheLeaderStaysReadyAndRequiresEachVersionBeforeItsPublishReturns) {
   Found({.shards = 1, .replicas = 3});
   const SimNode& node = Node(Seated(0)[0]);

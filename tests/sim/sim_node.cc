@@ -22,7 +22,7 @@ SimNode::SimNode(Simulator& simulator, Network& network, NodeOptions options,
       network_(network),
       options_(std::move(options)),
       on_catalog_(std::move(on_catalog)) {
-  options_.vitals = [this](const Catalog&) {
+  options_.vitals = [this] {
     return Vitals{.unix_s = static_cast<int64_t>(UnixMs() / 1000),
                   .past_second_ms = static_cast<uint16_t>(UnixMs() % 1000)};
   };

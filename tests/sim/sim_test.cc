@@ -43,6 +43,14 @@ TEST(Simulation, GivesNoNumberTwiceThroughRestores) {
     EXPECT_GT(counts[what], 0) << what;
 }
 
+TEST(Simulation, KeepsToOneHistoryBesideAnother) {
+  auto counts = ExpectToPass(kFirstCloneSeed, 5);
+  counts.merge(ExpectToPass(kFirstLeftOutSeed, 5));
+  for (const char* what :
+       {"clones beside a leader", "clones beside outages", "restores that left most nodes out"})
+    EXPECT_GT(counts[what], 0) << what;
+}
+
 // A drain seats a node again while the save that releases its copy is under way.
 TEST(Simulation, NoCopyIsReleasedOnTheWordOfOneThatIsBeingReleased) { EXPECT_EQ(Simulate(8056).failure, ""); }
 

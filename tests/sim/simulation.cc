@@ -5,6 +5,7 @@
 
 #include "control/catalog_store.h"
 #include "shard/duty.h"
+#include "shard/folder_mark.h"
 #include "sim/administrator.h"
 #include "sim/curator.h"
 #include "sim/handover_run.h"
@@ -12,6 +13,8 @@
 #include "sim/publisher.h"
 #include "sim/reader.h"
 #include "sim/restore_run.h"
+#include "sim/rival_run.h"
+#include "store/copy_list.h"
 
 namespace sheaf::sim {
 namespace {
@@ -27,7 +30,15 @@ constexpr double kMemoryCheckChance = 0.3;
 constexpr Duration kLongestReturn = 10s;
 constexpr Duration kReportTime = 2s;
 constexpr uint64_t kEmptyTableBytes = 192;
-constexpr size_t kMostFilesBesideSegments = 8;
+
+// What a node that has no copy may keep, besides its folder's mark.
+constexpr std::array<std::string_view, 7> kRecordFiles = {
+    kCatalogSnapshotFile,       kCatalogLogFile,   kSpareCatalogFile, Witness::kFileName,
+    GuardedDisk::kRoomFileName, kCopyListFileName, "purge-due"};
+
+bool IsRecord(const std::string& file) {
+  return std::ranges::count(kRecordFiles, file) > 0 || file.starts_with(kFolderMarkPrefix);
+}
 
 bool MixesOldDiskAndLostEtcd(uint64_t seed) {
   return seed >= kFirstMemorySeed ? seed % 4 < 2 : seed >= kFirstOldDiskSeed && seed < kFirstReadErrorSeed;
@@ -349,7 +360,8 @@ class Run {
     const Catalog& catalog = world_.checker.newest();
     for (const auto& node : world_.nodes) {
       std::set<CopyKey> extra = node->CopiesOnDisk();
-      if (extra.empty() && node->disk().List()->size() > kMostFilesBesideSegments)
+      const std::vector<std::string> files = *node->disk().List();
+      if (extra.empty() && (!std::ranges::all_of(files, IsRecord) || files.size() > kRecordFiles.size() + 1))
         return Cat(node->name(), " keeps files");
       for (const Duty& duty : ListDuties(catalog, node->name())) {
         if (!Lists(catalog.replicas[duty.key.shard], node->name()))
@@ -379,6 +391,8 @@ class Run {
 
 RunResult Simulate(uint64_t seed, bool print) {
   if (seed >= kFirstHandoverSeed) return SimulateHandovers(seed, print);
+  if (seed >= kFirstLeftOutSeed) return SimulateLeftOutNodes(seed, print);
+  if (seed >= kFirstCloneSeed) return SimulateClone(seed, print);
   return seed >= kFirstRestoreSeed ? SimulateRestores(seed, print) : Run(seed, print).Play();
 }
 

@@ -20,6 +20,9 @@ inline constexpr uint64_t kFirstReadErrorSeed = 3'000'000;
 inline constexpr uint64_t kFirstMemorySeed = 4'000'000;
 // From this one on, disks and etcd go back to older moments (restore_run.h).
 inline constexpr uint64_t kFirstRestoreSeed = 5'000'000;
+// From these on, a clone runs beside the cluster, or nodes are left out of a restore (rival_run.h).
+inline constexpr uint64_t kFirstCloneSeed = 6'000'000;
+inline constexpr uint64_t kFirstLeftOutSeed = 7'000'000;
 // From this one on, nodes come and go while publishers never pause (handover_run.h).
 inline constexpr uint64_t kFirstHandoverSeed = 9'000'000;
 
