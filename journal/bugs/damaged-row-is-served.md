@@ -10,7 +10,7 @@ could be damaged themselves. The scrub never read the copy of the small director
 At first a cached row was verified only when its lookup was planned. A real router, waiting for a paused node, served a bit that flipped meanwhile. The row is now
 [verified again](../checking-memory.md#the-second-check-of-a-cached-row) when the answer is made. That lookup fails with `unavailable`, and for the next one the row is a miss.
 
-**Left.** Slots [now have a CRC](../a-crc-for-each-row.md). Damage to the index that keeps its parity is left to the scrub. Requests and replies in passing, an arena's lists of extents and free slots, and the programs' other state have no checks. Nor is a cached row verified
+**Left.** Slots [now have a CRC](../a-crc-for-each-row.md). Damage to the index that keeps its parity is left to the scrub. [Requests and replies in passing](flip-in-passing.md), and the programs' other state, have no checks. Nor is a cached row verified
 between its answer's delivery and the copy.
 
 **Tests.** `FlippedBit.*`, which flip each bit on the path in turn; `RowFinder.ACachedRowWithAnyFlippedBitIsAMissAndIsNotCarriedOver`; `test_damaged_memory.py`;

@@ -13,5 +13,5 @@ Those two accounts have the causes, the fixes and the tests. Replicas have the s
 The only other evidence is a sibling version, which lacks those IDs. But it also lacks all that were deleted later, and the same sweep drops those deletes too.
 
 In that run's files, neither kind of delete was left: each ID occurred once, as a row. The version had lost 5,000 deletes, and its sibling lacked 5,100 IDs.
-There are about 2^706 ways to choose, so some 2^642 wrong ones have the right sum, and each would serve deleted rows and call live ones missing.
+There are about 2^705 ways to choose, so some 2^641 wrong ones have the right sum, and each would serve deleted rows and call live ones missing.
 The digest can judge a candidate only if nearly nothing was deleted since. A table that meets this bug gets deletes, so that case was not built.

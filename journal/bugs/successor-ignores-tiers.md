@@ -6,7 +6,7 @@
 
 **Fix.** Successors are ranked by the same steps of memory as vacant seats. Being as large as the replicas is one more step, in its place by size. It allows 1/64 less, unless that crosses another step.
 
-**Rejected.** Moving replicas apart to any spare with room to rebuild. While the tables are small, a zone would cost a shard nearly all its room to grow.
+**Rejected.** Moving replicas apart to any spare with room to rebuild. While the tables are small, a zone would cost a shard nearly all its room to grow. It was [chosen later](slightly-smaller-spare-loses-to-zone.md), since the other rule left shards in one zone.
 
 **Cost.** A spare that already parks the shard loses to one on a higher step, which must copy it.
 

@@ -61,14 +61,18 @@ void Arena::AddSlots(PageHeap::Block block, size_t taken) {
 void Arena::GiveSlot(SlotNumber slot) {
   if (!IsClosed(slot)) {
     ++free_counts_[slot / kExtentSlots];
-    return free_slots_.push_back(slot);
+    return free_slots_.Push(slot);
   }
   const SlotNumber first = BlockOf(slot)->first;
   SlotBlock& block = blocks_.at(first);
-  block.free.push_back(slot);
+  block.free.Push(slot);
   if (block.free.size() < block.slots) return;
   blocks_.erase(first);
   --closed_blocks_;
+}
+
+void Arena::GiveSlots(const SlotList& slots) {
+  for (size_t i = 0; i < slots.size(); ++i) GiveSlot(slots.At(i));
 }
 
 size_t Arena::CloseBlocks(double most_used_share, size_t most_rows) {
@@ -95,7 +99,7 @@ size_t Arena::CloseBlocks(double most_used_share, size_t most_rows) {
   }
   if (slots_ == open_slots) return 0;
   std::ranges::fill(free_counts_, 0);
-  for (const SlotNumber slot : std::exchange(free_slots_, {})) GiveSlot(slot);
+  GiveSlots(std::exchange(free_slots_, {}));
   if (fresh_slots_ > 0 && IsClosed(next_fresh_)) ListFreshSlots();
   return rows;
 }
@@ -104,22 +108,21 @@ void Arena::ReopenBlocks() {
   for (auto& [first, block] : blocks_) {
     if (!std::exchange(block.closed, false)) continue;
     slots_ += block.slots;
-    for (const SlotNumber slot : std::exchange(block.free, {})) GiveSlot(slot);
+    GiveSlots(std::exchange(block.free, {}));
   }
   closed_blocks_ = 0;
 }
 
 SlotNumber Arena::TakeSlot() {
-  if (free_slots_.empty()) {
+  if (free_slots_.size() == 0) {
     SHEAF_CHECK(fresh_slots_ > 0);
     --fresh_slots_;
     return next_fresh_++;
   }
-  const SlotNumber slot = free_slots_.back();
-  free_slots_.pop_back();
+  const SlotNumber slot = free_slots_.Pop();
   --free_counts_[slot / kExtentSlots];
   if (free_slots_.size() >= TableView::kLookAhead) {
-    PrefetchSlot(Slot(free_slots_[free_slots_.size() - TableView::kLookAhead]), row_bytes_);
+    PrefetchSlot(Slot(free_slots_.At(free_slots_.size() - TableView::kLookAhead)), row_bytes_);
   }
   return slot;
 }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "store/page_heap.h"
+#include "store/slot_list.h"
 #include "store/table_view.h"
 
 namespace sheaf {
@@ -35,6 +36,7 @@ class Arena {
   size_t UsedSlots() const { return slots_ - FreeSlots(); }  // Of the blocks that are not closed.
   SlotNumber TakeSlot();
   void GiveSlot(SlotNumber slot);
+  const SlotList& free_slots() const { return free_slots_; }
 
   // Takes over a block of slots, of which the first `taken` are in use. Those of the first block are numbered
   // from 0.
@@ -71,13 +73,14 @@ class Arena {
     PageHeap::Block memory;
     size_t slots = 0;
     bool closed = false;
-    std::vector<SlotNumber> free;  // While it is closed.
+    SlotList free;  // While it is closed.
   };
   using Blocks = std::map<SlotNumber, SlotBlock>;  // By their first slots.
 
   Blocks::const_iterator BlockOf(SlotNumber slot) const { return std::prev(blocks_.upper_bound(slot)); }
   size_t FirstExtentFor(size_t slots) const;
   void ListFreshSlots();
+  void GiveSlots(const SlotList& slots);
 
   std::shared_ptr<PageHeap> heap_;
   uint32_t row_bytes_;
@@ -88,7 +91,7 @@ class Arena {
   size_t closed_blocks_ = 0;
   std::vector<ExtentRef> extents_;  // Each block starts a new one. No version names one whose block has gone.
   size_t slots_ = 0;                // This and the free ones leave out the closed blocks.
-  std::vector<SlotNumber> free_slots_;
+  SlotList free_slots_;
   std::vector<uint32_t> free_counts_;  // How many of those each extent has.
   SlotNumber next_fresh_ = 0;          // The newest block ends with `fresh_slots_` that were never used.
   size_t fresh_slots_ = 0;

@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "store/difference.h"
-#include "store/sort_ids.h"
 
 namespace sheaf {
 namespace {
@@ -90,23 +89,29 @@ ScanChunk Copy::ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy
   const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
   const uint64_t content =
       ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest() : Digest()) + filter.name;
-  const ScanOrders::Ids ids = target.scan_orders().FindOrMake(content, [&]() -> ScanOrders::Ids {
-    // A damaged ID would shift every position, for whoever takes the scan over too.
-    Result<std::vector<uint64_t>> listed = DifferingIds(target, old);
-    if (!listed.ok()) return nullptr;
-    if (filter.keeps) std::erase_if(*listed, [&](uint64_t id) { return !filter.keeps(cursor.table, id); });
-    SortIds(*listed);
-    return std::make_shared<const std::vector<uint64_t>>(*std::move(listed));
-  });
-  if (ids == nullptr || !target.view().HasSoundDirectory()) return {.done = true, .damaged = true};
-  const uint64_t position = cursor.content == content ? std::min<uint64_t>(cursor.position, ids->size()) : 0;
+  // A damaged ID would shift every position, for whoever takes the scan over too.
+  const auto list = [&](const std::function<void(uint64_t)>& visit) {
+    if (!filter.keeps) return VisitDifferingIds(target, old, visit);
+    return VisitDifferingIds(target, old, [&](uint64_t id) {
+      if (filter.keeps(cursor.table, id)) visit(id);
+    });
+  };
+  const ScanOrders::Source source{.most_ids = table.digest.rows + (old != nullptr ? old->digest().rows : 0),
+                                  .expected_ids = old != nullptr ? 0 : table.digest.rows,
+                                  .seed = target.view().seed,
+                                  .list = list};
+  const std::optional<ScanOrders::Piece> piece =
+      target.scan_orders().Read(content, source, cursor.content == content ? cursor.position : 0,
+                                ScanCursor::StepFor(max_bytes, table.row_bytes));
+  if (!piece || !target.view().HasSoundDirectory()) return {.done = true, .damaged = true};
   RecordBatch batch{.table = table.name};
-  const Result<size_t> read = ReadRecords(target, std::span(*ids).subspan(position), max_bytes, batch);
+  const Result<size_t> read = ReadRecords(target, piece->ids, max_bytes, batch);
   if (!read.ok()) return {.done = true, .damaged = true};
-  ScanChunk chunk{.next = {cursor.table, content, position + *read}, .done = position + *read == ids->size()};
+  const uint64_t next = piece->position + *read;
+  ScanChunk chunk{.next = {cursor.table, content, next}, .done = next == piece->total};
   if (*read > 0) chunk.batches.push_back(std::move(batch));
   // A short difference may have taken long to find, and its caller may have given up and ask again.
-  if (*read == ids->size() && old == nullptr) EndScan(chunk.next);
+  if (*read == piece->total && old == nullptr) EndScan(chunk.next);
   return chunk;
 }
 

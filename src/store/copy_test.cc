@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/test_memory_limit.h"
 #include "store/test_util.h"
 
 namespace sheaf::store_test {
@@ -78,6 +79,20 @@ TEST_F(CopyTest, AScanGoesOnWhereItWasUnderAnotherSeed) {
     spec.tables.push_back({table.name, table.row_bytes, TableAction::kReplace, table.digest});
   }
   EXPECT_TRUE(Matches(*peer.store->Seal(spec), node_.models[2]));
+}
+
+TEST_F(CopyTest, APeerThatIsShortOfMemorySendsTheSameChunks) {
+  const auto chunks = [&](const Copy* base) {
+    std::string all;
+    for (ScanChunk chunk; !chunk.done; all += AsText(Encode(chunk)))
+      chunk = Version(2)->Scan(chunk.next, 100, base);
+    return all;
+  };
+  const std::string whole = chunks(nullptr);
+  const std::string difference = chunks(Version(1).get());
+  const TestMemoryLimit full(16, 16);
+  EXPECT_EQ(chunks(nullptr), whole);
+  EXPECT_EQ(chunks(Version(1).get()), difference);
 }
 
 TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {

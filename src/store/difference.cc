@@ -79,24 +79,25 @@ bool VisitSoundIds(const Snapshot& table, const auto& visit) {
 
 }  // namespace
 
+bool VisitDifferingIds(const Snapshot& target, const Snapshot* base,
+                       const std::function<void(uint64_t)>& visit) {
+  if (base == nullptr) return VisitSoundIds(target, visit);
+  const auto visit_if_changed = [&](uint64_t id, const std::byte* row) {
+    const std::byte* old = base->Find(id);
+    if (old == nullptr || std::memcmp(row, old, target.row_bytes()) != 0) visit(id);
+  };
+  const auto visit_if_deleted = [&](uint64_t id, const std::byte*) {
+    if (target.Find(id) == nullptr) visit(id);
+  };
+  return target.view().HasSoundDirectory() && base->view().HasSoundDirectory() &&
+         VisitUnsharedIds(target, *base, visit_if_changed) &&
+         VisitUnsharedIds(*base, target, visit_if_deleted);
+}
+
 Result<std::vector<uint64_t>> DifferingIds(const Snapshot& target, const Snapshot* base) {
   std::vector<uint64_t> ids;
-  if (base == nullptr) {
-    ids.reserve(target.digest().rows);
-    if (!VisitSoundIds(target, [&](uint64_t id) { ids.push_back(id); })) return Damaged();
-    return ids;
-  }
-  const auto add_if_changed = [&](uint64_t id, const std::byte* row) {
-    const std::byte* old = base->Find(id);
-    if (old == nullptr || std::memcmp(row, old, target.row_bytes()) != 0) ids.push_back(id);
-  };
-  const auto add_if_deleted = [&](uint64_t id, const std::byte*) {
-    if (target.Find(id) == nullptr) ids.push_back(id);
-  };
-  if (!target.view().HasSoundDirectory() || !base->view().HasSoundDirectory() ||
-      !VisitUnsharedIds(target, *base, add_if_changed) || !VisitUnsharedIds(*base, target, add_if_deleted)) {
-    return Damaged();
-  }
+  if (base == nullptr) ids.reserve(target.digest().rows);
+  if (!VisitDifferingIds(target, base, [&](uint64_t id) { ids.push_back(id); })) return Damaged();
   return ids;
 }
 

@@ -1,5 +1,6 @@
 // Bits flip in a node's memory. A lookup may then be refused, but is never answered wrongly.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -160,9 +161,11 @@ TEST(FlippedBit, InEitherVersionEndsAScanOfTheirDifferenceUnlessTheyShareTheRow)
     for (size_t byte = 0; byte < bytes.size(); ++byte) {
       Flip(bytes[byte], byte % 8);
       const ScanChunk chunk = copy->Scan({}, 1000, base.get());
+      const bool ends_whole_scans = copy->Scan({}, 1000).damaged && base->Scan({}, 1000).damaged;
       Flip(bytes[byte], byte % 8);
       ASSERT_EQ(chunk.damaged, !is_shared(bytes[byte])) << byte;
-      ASSERT_TRUE(chunk.damaged || AsText(Encode(chunk)) == sound) << byte;
+      ASSERT_TRUE(chunk.damaged || (AsText(Encode(chunk)) == sound && ends_whole_scans)) << byte;
+      copy->EndScan(chunk.next);
     }
   }
   EXPECT_FALSE(copy->Scan({}, 1000, base.get()).damaged);
@@ -233,6 +236,36 @@ TEST(FlippedBit, InABucketIsNotHiddenByTheSameBitOfAnotherWord) {
       for (const size_t bit : {one, other}) Flip(bucket, bit);
     }
   }
+}
+
+// The next free slot becomes that of the row which the delta replaces.
+TEST(FlippedBitDeathTest, InTheListOfFreeSlotsStopsTheNodeBeforeALiveRowIsOverwritten) {
+  TwoVersions node;
+  node.Drop(1);
+  ASSERT_OK(node.Settle());
+  const Arena& arena = node.store->Find(Key(2))->snapshots()[0]->arena();
+  ASSERT_EQ(arena.free_slots().size(), kRows / 3);
+  const auto flip_and_publish = [&] {
+    Flip(reinterpret_cast<const std::byte*>(&arena.free_slots().unchecked().back()), 4);
+    std::ignore = node.Publish(3, 2, {{"t", Fill(kPatch, 3, 1, 3, kRows - 1)}});
+    std::cerr << (node.AskFor(2, IdsBelow(kRows)) == Outcome::kWrong ? "answered wrongly" : "no harm");
+  };
+  EXPECT_DEATH(flip_and_publish(), "free_list_is_undamaged");
+}
+
+// Its frame's checksum has been verified, and it is still an ID. Replies and a caller's own arrays are the
+// same: some copy always follows the last check.
+TEST(FlippedBit, KnownGapInACallThatWaitsToBeServedGivesAnotherIdsRow) {
+  TwoVersions node;
+  uint64_t id = 2;
+  const std::string wanted = node.models[2]["t"].rows[id];
+  Flip(reinterpret_cast<const std::byte*>(&id));
+  std::string row(wanted.size(), '?');
+  RowStatus status{};
+  const CallSection section{0, 1};
+  const bool is_refused = !node.store->Find(Key(2))->Gather(
+      {&section, 1}, {&id, 1}, reinterpret_cast<std::byte*>(row.data()), &status);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused || row == wanted), "is_refused");
 }
 
 // One delta replaces or deletes every row. The other only adds, until the index is built anew.
