@@ -63,6 +63,8 @@ void CacheFiller::SetVersion(VersionPtr version, uint64_t cache_bytes) {
 void CacheFiller::Add(std::vector<Job> jobs, bool urgent) {
   std::erase_if(jobs, [](const Job& job) { return job.ids.empty(); });
   if (jobs.empty()) return;
+  had_untried_ = true;
+  loop_.Post([this] { Advance(); });  // first, in case memory runs out part-way
   size_t comparable_bytes = 0;
   std::vector<Task> tasks;
   for (Job& job : jobs) {
@@ -80,8 +82,6 @@ void CacheFiller::Add(std::vector<Job> jobs, bool urgent) {
     }
     urgent || task.compares ? untried_.push_front(std::move(task)) : untried_.push_back(std::move(task));
   }
-  had_untried_ = true;
-  loop_.Post([this] { Advance(); });
 }
 
 void CacheFiller::Advance() {

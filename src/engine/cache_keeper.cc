@@ -37,7 +37,7 @@ std::vector<CachePart> CarryOver(const VersionRoutes& from, const std::vector<Ca
   std::vector<CachePart> parts(tables.size());
   for (uint32_t table = 0; table < tables.size(); ++table) {
     const Result<uint32_t> was = from.FindTable(tables[table].name);
-    if (!was.ok() || !old[*was].rows) continue;
+    if (!was.ok() || old.empty() || !old[*was].rows) continue;
     parts[table] = from.content(*was) == to.content(table) ? old[*was] : CachePart{.expires = Time()};
     if (!parts[table].rows && old[*was].rows->row_bytes() == tables[table].shape.row_bytes())
       parts[table].outdated = old[*was].rows;
@@ -130,13 +130,13 @@ void CacheKeeper::SetNewest(VersionPtr version, uint64_t cache_bytes) {
   ++generation_;
   cache_bytes_ = cache_bytes;
   if (!cut_over_timer_) older_expires_ = std::min(FirstExpiry(large_), FirstExpiry(small_));
-  if (before) {
-    large_ = CarryOver(*before, large_, *newest_);
-    small_ = CarryOver(*before, small_, *newest_);
-  } else {
-    large_.resize(newest_->manifest().tables.size());
-    small_ = large_;
-  }
+  const std::vector<CachePart> large = std::exchange(large_, {});
+  const std::vector<CachePart> small = std::exchange(small_, {});
+  RunsWithinMemory([&] {
+    if (before)
+      std::tie(large_, small_) =
+          std::pair(CarryOver(*before, large, *newest_), CarryOver(*before, small, *newest_));
+  });
   if (!cut_over_timer_) {
     loop_.Cancel(older_timer_);
     replaced_.push_back(std::exchange(older_cache_, std::exchange(newest_cache_, nullptr)));
@@ -176,6 +176,16 @@ void CacheKeeper::SetLists(HotListPtr surges, HotListPtr steady) {
 
 // Parts
 
+void CacheKeeper::DropParts() {
+  ++generation_;
+  large_.clear();
+  small_.clear();
+  review_wanted_ = true;
+  review_not_before_ = Now() + kRebuildAfterShortage;
+  Share();
+  CutOver();
+}
+
 void CacheKeeper::Review() {
   if (!newest_ || rebuilding_) return;
   loop_.Cancel(review_timer_);
@@ -189,9 +199,21 @@ void CacheKeeper::Review() {
     if (due != kNever) review_timer_ = loop_.At(due, [this] { Review(); });
     return;
   }
+  std::shared_ptr<Rebuild> rebuild;
+  if (!RunsWithinMemory([&] { rebuild = BeginRebuild(); })) {
+    DropParts();
+    review_timer_ = loop_.At(review_not_before_, [this] { Review(); });
+    return;
+  }
   review_wanted_ = false;
   rebuilding_ = true;
-  const auto rebuild = std::make_shared<Rebuild>(
+  bulk_.Post([this, rebuild] { RunRebuild(*rebuild); });
+}
+
+std::shared_ptr<CacheKeeper::Rebuild> CacheKeeper::BeginRebuild() {
+  large_.resize(newest_->manifest().tables.size());
+  small_.resize(large_.size());
+  return std::make_shared<Rebuild>(
       Rebuild{.generation = generation_,
               .version = newest_,
               .surges = BytesForSurges() == 0 ? surges_ : std::make_shared<HotList>(),
@@ -199,7 +221,6 @@ void CacheKeeper::Review() {
               .cache_bytes = cache_bytes_ - BytesForSurges(),
               .parts = large_,
               .random = Random(random_.Next())});
-  bulk_.Post([this, rebuild] { RunRebuild(*rebuild); });
 }
 
 void CacheKeeper::RunRebuild(Rebuild& rebuild) {
@@ -249,7 +270,7 @@ void CacheKeeper::OnRebuilt(bool is_whole) {
 
 void CacheKeeper::ReviewSurges() {
   NewParts made;
-  if (RunsWithinMemory([&] { made = MakeSurgeParts(); })) Install(std::move(made), small_);
+  if (!small_.empty() && RunsWithinMemory([&] { made = MakeSurgeParts(); })) Install(std::move(made), small_);
 }
 
 CacheKeeper::NewParts CacheKeeper::MakeSurgeParts() {
@@ -270,8 +291,9 @@ CacheKeeper::NewParts CacheKeeper::MakeSurgeParts() {
 
 void CacheKeeper::Install(NewParts made, std::vector<CachePart>& parts) {
   if (made.empty()) return;
-  filler_.Add(Place(std::move(made), *newest_, parts), /*urgent=*/&parts == &small_);
-  Share();
+  const bool is_urgent = &parts == &small_;
+  RunsWithinMemory([&] { filler_.Add(Place(std::move(made), *newest_, parts), is_urgent); }) ? Share()
+                                                                                             : DropParts();
 }
 
 // Caches
@@ -286,7 +308,10 @@ void CacheKeeper::CutOver() {
 }
 
 void CacheKeeper::Share() {
-  replaced_.push_back(std::exchange(newest_cache_, Assemble(*newest_, large_, small_)));
+  std::shared_ptr<const HotCache> cache;
+  if (!large_.empty() && !RunsWithinMemory([&] { cache = Assemble(*newest_, large_, small_); }))
+    return DropParts();
+  replaced_.push_back(std::exchange(newest_cache_, std::move(cache)));
   GaugeMemory(gauged_bytes_, newest_cache_ ? newest_cache_->memory_bytes() : 0);
   TellHost();
 }
@@ -333,10 +358,11 @@ void CacheKeeper::DropOlder() {
 
 void CacheKeeper::MakeOlder(const VersionPtr& version) {
   uncached_reads_.clear();
+  std::vector<CachePart> kept;
+  if (!RunsWithinMemory([&] { kept = CarryOver(*newest_, large_, *version); })) return;
   making_older_ = true;
-  bulk_.Post([this, version, parts = CarryOver(*newest_, large_, *version), steady = steady_,
-              bytes = cache_bytes_, generation = generation_.load(),
-              random = Random(random_.Next())]() mutable {
+  bulk_.Post([this, version, parts = std::move(kept), steady = steady_, bytes = cache_bytes_,
+              generation = generation_.load(), random = Random(random_.Next())]() mutable {
     const Manifest& manifest = version->manifest();
     auto made = std::make_shared<NewParts>();
     RunsWithinMemory([&] {
@@ -356,8 +382,11 @@ void CacheKeeper::MakeOlder(const VersionPtr& version) {
 
 void CacheKeeper::InstallOlder(const VersionPtr& version, std::vector<CachePart> parts, NewParts made) {
   older_filler_.SetVersion(version, cache_bytes_);
-  older_filler_.Add(Place(std::move(made), *version, parts), /*urgent=*/false);
-  older_cache_ = Assemble(*version, parts, std::vector<CachePart>(parts.size()));
+  const auto install = [&] {
+    older_filler_.Add(Place(std::move(made), *version, parts), /*urgent=*/false);
+    older_cache_ = Assemble(*version, parts, std::vector<CachePart>(parts.size()));
+  };
+  if (!RunsWithinMemory(install)) return;
   older_expires_ = FirstExpiry(parts);
   KeepOlder();
   TellHost();

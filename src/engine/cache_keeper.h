@@ -21,8 +21,8 @@ namespace sheaf {
 //
 // A small cache is cheap to make anew, and takes surging IDs in that way. A large one sets a little of its
 // size aside for them. Large parts are made on the `bulk` loop, which may be the other. Call it on `loop`.
-// Whatever grows with the cache may find no memory, and is then done without, or tried again later.
-// Both loops must have stopped before it is destroyed.
+// Whatever grows with the cache or the tables may find no memory, and is then done without, or tried again
+// later. Both loops must have stopped before it is destroyed.
 class CacheKeeper {
  public:
   using Caches = std::vector<std::shared_ptr<const HotCache>>;
@@ -74,7 +74,10 @@ class CacheKeeper {
   using NewParts = std::vector<std::pair<uint32_t, NewPart>>;
 
   uint64_t BytesForSurges() const;
+  // The newest version does without a cache until the next rebuild. It needs no large block.
+  void DropParts();
   void Review();
+  std::shared_ptr<Rebuild> BeginRebuild();
   void RunRebuild(Rebuild& rebuild);
   void MakeParts(Rebuild& rebuild);
   void OnRebuilt(bool is_whole);
@@ -104,7 +107,7 @@ class CacheKeeper {
   VersionPtr newest_;
   uint64_t cache_bytes_ = 0;
   size_t gauged_bytes_ = 0;       // its part of the process's gauge
-  std::vector<CachePart> large_;  // by position in the newest manifest
+  std::vector<CachePart> large_;  // by position in the newest manifest; both are empty if there are none yet
   std::vector<CachePart> small_;
   bool rebuilding_ = false;
   bool has_rebuilt_ = false;  // since the heap was trimmed

@@ -1,13 +1,15 @@
-// Lookups while memory runs out. This file replaces the allocator of message buffers for the whole program.
+// Lookups while memory runs out. This file replaces the allocator for the whole program.
 #include <gtest/gtest.h>
 #include <pthread.h>
 
 #include <cstdlib>
+#include <deque>
 #include <new>
 #include <numeric>
 #include <thread>
 
 #include "base/sanitizers.h"
+#include "engine/fake_cache_host.h"
 #include "router/fake_cluster.h"
 
 namespace {
@@ -23,9 +25,20 @@ bool ShouldFail(size_t size) {
   return std::string_view(name.data()).starts_with(short_threads.load()) && --buffers_until_failure == 0;
 }
 
+// Likewise for this thread's other large blocks.
+thread_local int blocks_until_failure = 0;
+
 }  // namespace
 
 // Weak, because a sanitizer may bring its own.
+[[gnu::weak]] void* operator new(size_t size) {
+  const bool fails = size > 20'000 && blocks_until_failure > 0 && --blocks_until_failure == 0;
+  void* memory = fails ? nullptr : std::malloc(std::max<size_t>(size, 1));
+  if (memory == nullptr) throw std::bad_alloc();
+  return memory;
+}
+[[gnu::weak]] void operator delete(void* memory) noexcept { std::free(memory); }
+[[gnu::weak]] void operator delete(void* memory, size_t /*size*/) noexcept { std::free(memory); }
 [[gnu::weak]] void* operator new(size_t size, std::align_val_t alignment) {
   const auto step = static_cast<size_t>(alignment);
   void* memory = ShouldFail(size) ? nullptr : std::aligned_alloc(step, (size / step + 1) * step);
@@ -95,6 +108,30 @@ TEST_P(ShortageTest, WhicheverBufferIsRefusedALookupEndsOnceAndTheNextIsAnswered
     EXPECT_TRUE(look_up().ok());
   }
   EXPECT_TRUE(failures > 0 || !kCanRefuse);
+}
+
+TEST(Shortage, ACacheOfManyTablesCutsOverAndRefillsWhicheverBlockIsRefused) {
+  constexpr size_t kTables = 900;
+  constexpr uint64_t kCacheBytes = 1 << 20;
+  constexpr uint32_t kLast = kTables - 1;
+  std::deque<FakeCacheHost> hosts;  // They rest after the shortage together.
+  for (bool failed = true; failed;) {
+    FakeCacheHost& host = hosts.emplace_back(
+        8, CacheKeeper::Options{.fills = {.lookups_at_once = 4, .bytes_per_s = 10'000'000'000}});
+    const auto settles = [&] {
+      return host.warm == host.versions.size() && (blocks_until_failure == 0 || !host.keeper.is_filling());
+    };
+    host.Publish(std::vector<uint64_t>(kTables, 1), kCacheBytes);
+    host.loop.Call([&] { host.keeper.SetLists(nullptr, FakeCacheHost::List(kTables, 0, 2, 0.9F)); });
+    ASSERT_TRUE(host.Await([&] { return !host.keeper.is_filling(); }));
+    host.Publish(std::vector<uint64_t>(kTables, 2), kCacheBytes,
+                 [&] { blocks_until_failure = static_cast<int>(hosts.size()); });
+    ASSERT_TRUE(host.Await(settles));
+    host.loop.Call([&] { failed = std::exchange(blocks_until_failure, 0) == 0; });
+  }
+  EXPECT_TRUE(hosts.size() > 3 || !kCanRefuse);
+  for (FakeCacheHost& host : hosts)
+    EXPECT_TRUE(host.Await([&] { return host.Cached(2, kLast, 1) == FakeCacheHost::RowOf(2, 1); }));
 }
 
 TEST(Shortage, ACacheFillsWhicheverOfItsBuffersIsRefused) {

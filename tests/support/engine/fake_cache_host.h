@@ -38,8 +38,10 @@ class FakeCacheHost final : public CacheKeeper::Host {
     return std::make_shared<const HotList>(std::move(list));
   }
 
-  // The next version, with a table for each of `contents`.
-  void Publish(const std::vector<uint64_t>& contents, uint64_t cache_bytes) {
+  // The next version, with a table for each of `contents`. `first` runs just before the keeper hears of it.
+  void Publish(
+      const std::vector<uint64_t>& contents, uint64_t cache_bytes,
+      const std::function<void()>& first = [] {}) {
     loop.Call([&] {
       const uint64_t number = contents_.size() + 1;
       contents_[number] = contents;
@@ -49,6 +51,7 @@ class FakeCacheHost final : public CacheKeeper::Host {
             {NameOf(table), {static_cast<uint32_t>(row_bytes_), ElementType::kUint8}, 1'000'000'000});
       }
       versions[number] = std::make_shared<VersionRoutes>(version, std::vector<PeerId>());
+      first();
       keeper.SetNewest(versions[number], cache_bytes);
     });
   }
