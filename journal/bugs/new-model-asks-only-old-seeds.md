@@ -5,6 +5,6 @@
 **Cause.** Each model's engine starts from the addresses that the router read at its own start.
 
 **Fix.** While an engine gets no answer and the default model's does, the router has it ask nodes of the default model's view. Passing those nodes as seeds, as was suggested, would have gone stale in its turn.
-We did not make a router unready while a model has no view, since all routers would turn unready together at each new model.
+A router that starts is not ready until every model has a view, so a rollout stops there. A running one stays ready, since all would otherwise turn unready together, and take the sound models with them.
 
-**Test.** `ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds`.
+**Test.** `ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds`, and `OneThatStartsIsNotReadyWhileAModelHasNoView`.

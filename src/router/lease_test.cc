@@ -122,6 +122,28 @@ TEST(Routers, AModelThatHasNoViewYetHoldsBackOnlyItsOwnVersion) {
   EXPECT_EQ(models->Follow().version, 1U);
 }
 
+TEST(Routers, OneThatStartsIsNotReadyWhileAModelHasNoView) {
+  const NodeInfo self{.name = "router"};
+  Reachability reachability(Security::Insecure(), Role::kRouter, self);
+  reachability.NoteCalled();
+  FakeCluster cluster;
+  cluster.ListModel("new", 1);
+  const std::unique_ptr<Router> router = *Router::Start(
+      {.cluster = {.seeds = {cluster.nodes[0]->address()}}, .router_name = self.name, .threads = 1},
+      Security::Insecure({.role = Role::kRouter}));
+  router->AwaitArrival(reachability);
+  ASSERT_TRUE(router->Listen("127.0.0.1:0").ok());
+  router->Announce(self, {});
+  const auto await_message = [&](const std::string& message) {
+    for (const Time give_up = Now() + 60s; router->Readiness().message() != message;
+         std::this_thread::sleep_for(5ms))
+      ASSERT_LT(Now(), give_up) << router->Readiness().message();
+  };
+  await_message("it does not serve every model yet");
+  cluster.ListModel("new", std::nullopt);
+  await_message("");
+}
+
 TEST(Routers, OneThatHasALeaderTakesNoNoticeOfAnother) {
   std::array<std::atomic<int>, 2> beats{};
   EventLoop loop("fake-leaders");

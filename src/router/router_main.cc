@@ -1,5 +1,7 @@
 #include "router/router_main.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "base/log.h"
@@ -33,6 +35,10 @@ Status RunRouter(const ConfigFile& file) {
   SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kRouter));
 
   PrepareServerProcess();
+  // Each model has threads of its own, and each heap keeps what it has freed. So there are only as many heaps
+  // as one model's threads need.
+  constexpr int kOtherThreads = 8;
+  mallopt(M_ARENA_MAX, (2 * engine.threads) + kOtherThreads);  // NOLINT(concurrency-mt-unsafe)
   const NodeInfo self{.name = node.name, .address = node.advertise, .zone = node.zone};
   SHEAF_ASSIGN(Security caller, Security::Load(node.credentials));
   Reachability reachability(std::move(caller), Role::kRouter, self);

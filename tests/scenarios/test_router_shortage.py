@@ -1,5 +1,6 @@
 """A router that the machine denies what a new model needs."""
 
+import itertools
 import os
 import resource
 from pathlib import Path
@@ -29,3 +30,18 @@ def test_a_router_that_is_short_of_descriptors_outlives_a_new_model(unstarted: C
     assert finish(publish).json()["version"] == 2
     assert {name: cluster.processes()[name]["pid"] for name in routers} == routers
     cluster.assert_serves(2, rows, *CTR)
+
+
+def test_further_models_bring_a_router_no_further_heaps(unstarted: Cluster) -> None:
+    """Each keeps what it has freed, so a router of many models would refuse lookups for want of memory."""
+    unstarted.up("--shards", 1, "--routers", 1, "--router-threads", 1)
+    for model in "abcd":
+        unstarted.publish({"t": new_rows(range(10))}, "--model", model)
+    maps = Path(f"/proc/{unstarted.processes()['router-0']['pid']}/maps").read_text().splitlines()
+    spans = [[int(end, 16) for end in line.split()[0].split("-")] for line in maps]
+    # The C library reserves 64 MiB for each, at a multiple of that, and protects what it does not use.
+    heaps = sum(
+        start % 2**26 == 0 and end - start == 2**26 and " ---p " in rest
+        for ((start, _), (_, end)), rest in zip(itertools.pairwise(spans), maps[1:], strict=True)
+    )
+    assert 0 < heaps < 10
