@@ -8,10 +8,17 @@ Debian's 3.0 does not. We have no stack of the original crash, so that it was th
 
 **Fix.** Each loop makes OpenSSL's state for its thread as it starts, in the room that `StartThread` sets aside.
 
-**Left.** Another thread of the host can take that room first. If the host loaded the library late, as Python does, glibc then ends it for want of thread-local data.
-`test_so_does_one_whose_new_thread_loses_its_room` and the next are expected to fail. The first passes with Debian's OpenSSL.
-
 **Test.** `SecurityTest.ALoopNeedsNoMemoryForItsFirstUseOfOpenSsl`.
 
-**Options for what is left,** none of them built. Static thread-local storage would spare glibc's allocation, but `dlopen` then fails in a host whose small surplus is used up, which is worse. TLS descriptors
-use that surplus only if there is some. Neither helps OpenSSL, whose allocator we cannot replace by then. Probing the heap first only narrows the race, as [another bug](later-connect-aborts-host.md) showed.
+**A second fix.** Another thread of the host can take that room first. If the host loaded the library late, as Python does, glibc then ended it for want of thread-local data.
+One file is now compiled with TLS descriptors. The loader then puts the library's 448 bytes beside each thread's stack, out of 512 that glibc keeps for such libraries, and no thread allocates for them.
+`test_nor_does_glibc_then_end_a_host_that_loaded_the_library_late` shows it.
+
+| Option | Outcome |
+|---|---|
+| Static thread-local storage | Rejected. `dlopen` would fail in a host whose surplus is used up. |
+| Descriptors in every file | Rejected. Where there is no surplus they allocate, and before glibc 2.40 that is known to spoil vector registers. |
+| Probe the heap first, or fill the thread's cache of free blocks | Not built. The first [only narrows the race](later-connect-aborts-host.md), and a thread that gets no arena has no such cache. |
+
+**Left.** The 512 bytes hold one of our libraries, so `sheaf.torch` beside `sheaf` still allocates. So does a C++ runtime that is loaded late with `libsheaf.so`.
+And OpenSSL 3.6 still recurses, since its allocator cannot be replaced by then. The test's second case and `test_so_does_one_whose_new_thread_loses_its_room` are expected to fail.

@@ -20,9 +20,11 @@ def exit_codes(
     allocations: Iterable[int],
     *before: str,
     environment: dict[str, str] | None = None,
+    library: str = "sheaf",
 ) -> set[int]:
     cluster.publish({"t": new_rows(range(10))})
-    host = build(scratch / "host", Path(__file__).with_name("short_heap_host.c"))
+    source = Path(__file__).with_name("short_heap_host.c")
+    host = build(scratch / "host", source, "-Wl,--no-as-needed", "-lcrypto", library=library)
 
     def exit_code(count: int) -> int:
         return subprocess.run(
@@ -49,6 +51,10 @@ def test_so_does_one_that_has_used_openssl_before(cluster: Cluster, tmp_path: Pa
     must_hold(codes == {0}, codes)
 
 
+def test_such_a_host_is_safe_with_the_bundled_library(cluster: Cluster, tmp_path: Path) -> None:
+    assert exit_codes(cluster, tmp_path, range(100, 300, 20), "shared", library="sheaf-bundled") == {0}
+
+
 def test_a_later_connect_survives_a_shortage_at_any_point(cluster: Cluster, tmp_path: Path) -> None:
     assert exit_codes(cluster, tmp_path, range(0, 24_000, 400), "later") == {0}
 
@@ -72,26 +78,41 @@ def test_so_does_one_whose_new_thread_loses_its_room(cluster: Cluster, tmp_path:
     assert codes == {0}
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the room is free before glibc uses it")
-def test_nor_does_that_end_a_host_that_loaded_the_library_late(cluster: Cluster, tmp_path: Path) -> None:
-    cluster.publish({"t": new_rows(range(10))})
+@pytest.mark.parametrize(
+    "tunables",
+    [
+        "",
+        pytest.param(
+            "glibc.rtld.optional_static_tls=0",  # as if other libraries had taken it
+            marks=pytest.mark.xfail(
+                strict=True, raises=StillBrokenError, reason="the room is free before glibc uses it"
+            ),
+        ),
+    ],
+)
+def test_nor_does_glibc_then_end_a_host_that_loaded_the_library_late(tmp_path: Path, tunables: str) -> None:
     source = Path(__file__).with_name("short_heap_host.c")
     heap = build(tmp_path / "heap.so", source, "-shared", "-fPIC", "-Wl,-z,lazy", library="c")
     host = """
 import ctypes, os, sys, sheaf
-sheaf.Client(sys.argv[1]).close()
-ctypes.c_long.in_dll(ctypes.CDLL(None), "calls_after_room").value = 0
+countdown = ctypes.c_long.in_dll(ctypes.CDLL(None), "calls_after_room")
+countdown.value = 0
 try:
-    sheaf.Client(sys.argv[1])
+    sheaf.Client(sys.argv[1], connect_timeout_ms=1000)
 finally:
-    os._exit(0)
+    os._exit(countdown.value + 1)  # which is 0 if the heap did fill
 """
-    done = subprocess.run(
-        [sys.executable, "-c", host, cluster.path],
-        env=ENVIRONMENT | {"LD_PRELOAD": str(heap)},
-        capture_output=True,
-        check=False,
-    )
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        config = tmp_path / "client.toml"  # with no TLS, since OpenSSL has the test above
+        config.write_text(
+            f'insecure = true\ncluster = "any"\nseeds = ["127.0.0.1:{silent.getsockname()[1]}"]'
+        )
+        done = subprocess.run(
+            [sys.executable, "-c", host, config],
+            env=ENVIRONMENT | {"LD_PRELOAD": str(heap), "GLIBC_TUNABLES": tunables},
+            capture_output=True,
+            check=False,
+        )
     must_hold(b"cannot allocate memory for thread-local data" not in done.stderr, done.stderr)
     assert done.returncode == 0, done.stderr
 
