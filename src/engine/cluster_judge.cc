@@ -8,6 +8,11 @@
 
 namespace sheaf {
 
+Source SourceOf(const Hello& server) {
+  if (server.role == Role::kController) return Source::kController;
+  return server.role == Role::kRouter ? Source::kRouter : Source::kNode;
+}
+
 void FirstViews::Add(const std::string& address, Source source, View view, const std::string& name,
                      bool has_lease) {
   offers_.insert_or_assign(address, Offer{source, std::move(view), name.empty() ? address : name, has_lease});
@@ -19,6 +24,12 @@ bool FirstViews::RestsOnOneNode() const {
     if (offer.source != Source::kRouter) servers.insert(offer.server);
   }
   return servers.size() == 1;
+}
+
+bool FirstViews::NeedsSecondOpinion() const {
+  return RestsOnOneNode() || std::ranges::any_of(offers_, [&](const auto& offer) {
+           return offer.second.view.cluster != offers_.begin()->second.view.cluster;
+         });
 }
 
 Result<View> FirstViews::Decide() {

@@ -7,11 +7,13 @@
 #include <vector>
 
 #include "model/view.h"
+#include "net/hello.h"
 
 namespace sheaf {
 
 // What kind of server gave an answer.
 enum class Source : uint8_t { kNode, kRouter, kController };
+Source SourceOf(const Hello& server);
 
 // Gathers the first views of a reader that is not yet bound to a cluster.
 class FirstViews {
@@ -22,6 +24,9 @@ class FirstViews {
   bool empty() const { return offers_.empty(); }
   // One shard node alone may have another cluster's disk.
   bool RestsOnOneNode() const;
+  // Whether to ask all seeds and the leader before deciding: in that case, or if the views are of several
+  // clusters.
+  bool NeedsSecondOpinion() const;
   // Empties it, and gives the newest. A cluster does not count beside one that was restored from it, unless
   // it still has a leader or a node under lease. Routers may have outlived their cluster, so they count only
   // if nobody else does. It is an error if those that count disagree, unless a leader with proof sides with a

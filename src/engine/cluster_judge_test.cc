@@ -147,6 +147,16 @@ TEST(RollCall, ARouterReturnsToAnAncestorOnlyOnAControllersWord) {
   EXPECT_EQ(roll_call.Successor(kChild, /*has_controllers=*/true), kOriginal);
 }
 
+TEST(FirstViews, TwoSeedsNeedASecondOpinionIfAnyServerContradictsThem) {
+  for (const Source source : {Source::kNode, Source::kRouter}) {
+    FirstViews views;
+    for (const char* seed : {"seed-1", "seed-2"}) views.Add(seed, Source::kNode, ViewOf(kNew, 1));
+    EXPECT_FALSE(views.NeedsSecondOpinion());
+    views.Add("live", source, ViewOf(kOld, 1));
+    EXPECT_TRUE(views.NeedsSecondOpinion());
+  }
+}
+
 TEST(FirstViews, OneNodeAtTwoAddressesIsNoSecondOpinion) {
   FirstViews views;
   views.Add("seeds:1", Source::kNode, ViewOf(kOld, 1), "a");

@@ -34,11 +34,6 @@ constexpr size_t kSeeksBeforeSweeping = 5;
 constexpr size_t kSeeksPerSweep = 40;  // in a large cluster
 constexpr size_t kFewNodes = 32;       // whose sweeps need no rest
 
-Source SourceOf(const Hello& server) {
-  if (server.role == Role::kController) return Source::kController;
-  return server.role == Role::kRouter ? Source::kRouter : Source::kNode;
-}
-
 }  // namespace
 
 Directory::Directory(Listener& listener, std::unique_ptr<DirectoryIo> io, ClusterConfig config,
@@ -507,7 +502,7 @@ bool Directory::WaitsForASlowSeed() {
 
 void Directory::DecideFirstViews() {
   io_->Cancel(first_views_timer_);
-  if (first_views_.RestsOnOneNode() && !security_.identity().founded()) {
+  if (first_views_.NeedsSecondOpinion() && !security_.identity().founded()) {
     if (second_opinion_by_ == kNever) {
       if (WaitsForASlowSeed()) return AwaitFirstViews();
       second_opinion_by_ = now() + kWaitForSecondOpinion;
@@ -529,9 +524,7 @@ void Directory::DecideFirstViews() {
     if (chooses_cluster_) security_.identity().SetFounding(view->cluster, view->ancestors);
     if (!RunsWithinMemory([&] { Adopt(*std::move(view)); })) status = Error(Code::kNoSpace, "out of memory");
   }
-  // A router asks the same seeds each time, so only the leader can end their disagreement.
-  sought_leaders_opinion_ = !view.ok() && in_router_ && !sought_leaders_opinion_;
-  if (sought_leaders_opinion_) AskSome(servers_.controllers, kPanelSize);
+  sought_leaders_opinion_ = false;
   currency_.SetWeighsFirstViews(false);
   const std::lock_guard lock(mutex_);
   if (status.ok()) ++answers_;

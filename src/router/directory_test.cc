@@ -262,6 +262,31 @@ TEST_F(DirectoryTest, TheLeaderIsAskedIfOnlyOneSeedAnswers) {
   EXPECT_TRUE(Eventually([&] { return asked->load(); }));
 }
 
+TEST_F(DirectoryTest, AClientWhoseSeedsDisagreeGoesByTheLeader) {
+  EventLoop loop("servers");
+  Server seed(loop, Security::Insecure({.role = Role::kShard, .name = "seed"}));
+  Server rehearsal(loop, Security::Insecure({.role = Role::kShard, .name = "rehearsal"}));
+  Server leader(loop, Security::Insecure({.role = Role::kController, .name = "leader"}));
+  const auto has_answered = std::make_shared<bool>(false);
+  for (Server* live : {&seed, &leader}) {
+    live->Handle(kGetView, kAnyRight, [has_answered](const Bytes&, const Responder& responder) {
+      responder.Reply(GetViewReply{.view = View{.cluster = kOld, .published = 5, .released = 5}});
+      *has_answered = true;
+    });
+  }
+  // It is never first, since it might then be the only one in time.
+  rehearsal.Handle(kGetView, kAnyRight, [has_answered](const Bytes&, const Responder& responder) {
+    if (!*has_answered) return responder.Fail({Code::kUnavailable, "not yet"});
+    responder.Reply(GetViewReply{.view = View{.cluster = kNew, .published = 9, .released = 9}});
+  });
+  for (Server* server : {&seed, &rehearsal, &leader}) ASSERT_TRUE(server->Listen("127.0.0.1:0").ok());
+  ClusterConfig config{.seeds = {seed.address(), rehearsal.address()}};
+  config.controllers = {leader.address()};
+  Start(config);
+  ASSERT_EQ(directory_->Sync(20s).message(), "");
+  EXPECT_EQ(directory_->view()->cluster, kOld);
+}
+
 class DirectoryAfterRestores : public DirectoryTest {
  protected:
   // The view lists no server, so the reader asks only what its configuration names.

@@ -304,8 +304,19 @@ void CatalogKeeper::Write() {
   writing_ = true;
   hurried_ = false;
   write_at_ = kNever;
-  context_.host.Compute(Lane::kCatalog, PrepareWrite(),
-                        [this, catalog = known_](const Status& status) { OnWritten(catalog, status); });
+  // A new version is in the spare too before anybody hears that it is stored.
+  const bool spares = known_->stamp.published != spared_.published;
+  context_.host.Compute(
+      Lane::kCatalog,
+      [write = PrepareWrite(), &env = env_, catalog = known_, spares] {
+        Status status = write();
+        if (status.ok() && spares) std::ignore = WriteSpareCatalog(env, *catalog);
+        return status;
+      },
+      [this, catalog = known_, spares](const Status& status) {
+        if (status.ok() && spares) spared_ = catalog->stamp;
+        OnWritten(catalog, status);
+      });
 }
 
 // The log is written whole each time. So the fewest bytes go to the disk if a snapshot follows once the logs
@@ -330,7 +341,7 @@ void CatalogKeeper::OnWritten(std::shared_ptr<const Catalog> catalog, const Stat
   writing_ = false;
   last_write_ = status;
   Show(catalog->stamp.published);
-  if (disk_full() || (status.ok() && spared_.published == 0)) {
+  if (disk_full()) {
     WriteSpare();
   } else if (status.ok() && !std::exchange(spare_is_due_, true)) {
     context_.host.After(kLazyWriteDelay, [this] { WriteSpare(); });

@@ -172,7 +172,7 @@ Time Gossip::LeaseEnd() const {
   // No leader waits for a node that it does not list.
   if (!catalogs_.known().members.contains(context_.name())) return Time::min();
   if (!HasPeers() || !link_.refusal().ok() || HasMetHeir()) return link_.lease_end();
-  const Time with_all = std::min(WhenMostAnswered(&Answers::vouching), WhenAllAnswered(&Answers::vouching));
+  const Time with_all = WhenAllAnswered(&Answers::vouching, /*from_own_disks=*/true);
   return std::max(link_.lease_end(),
                   std::max(with_all, WhenMostAnswered(&Answers::caught_up)) + kAnswerLasts);
 }
@@ -183,7 +183,8 @@ bool Gossip::IsBorneOut() const {
 
 // A witness whose node answers from another disk knows nothing, but there is no use in waiting for it either.
 bool Gossip::WitnessesBearOut() const {
-  return std::max(WhenMostAnswered(&Answers::last), WhenAllAnswered(&Answers::last)) >
+  return std::max(WhenMostAnswered(&Answers::last),
+                  WhenAllAnswered(&Answers::last, /*from_own_disks=*/false)) >
          context_.host.LeaseNow() - kWitnessesWordLasts;
 }
 
@@ -195,11 +196,13 @@ Time Gossip::WhenMostAnswered(Time Answers::* kind) const {
   });
 }
 
-// Of the witnesses' nodes, from whatever disks.
-Time Gossip::WhenAllAnswered(Time Answers::* kind) const {
+Time Gossip::WhenAllAnswered(Time Answers::* kind, bool from_own_disks) const {
   Time when = context_.host.LeaseNow();
   for (const auto* group : {&catalogs_.known().witnesses, &catalogs_.known().incoming}) {
-    for (const WitnessId& witness : *group) when = std::min(when, AnswersOf(witness.name).*kind);
+    for (const WitnessId& witness : *group) {
+      const Answers answers = AnswersOf(witness.name);
+      when = std::min(when, from_own_disks && answers.disk != witness.disk ? Time::min() : answers.*kind);
+    }
   }
   return when;
 }
@@ -344,8 +347,7 @@ void Gossip::NoteAnswer(const std::string& address, const CatalogNews& theirs, T
   if (!theirs.in_doubt && !Supersedes(theirs.stamp, ours) && !Outnumbers(theirs.stamp, ours)) {
     // A disk keeps its identity when it is stamped for another cluster.
     const bool is_foreign = !theirs.stamp.cluster.empty() && theirs.stamp.cluster != ours.cluster;
-    answers_[address].Add(is_foreign ? Uid() : theirs.disk, asked_at, theirs.abstains && !is_foreign,
-                          theirs.catching_up);
+    answers_[address].Add(is_foreign ? Uid() : theirs.disk, asked_at, theirs.abstains, theirs.catching_up);
   }
   if (theirs.stamp.cluster.empty() || theirs.stamp.cluster != catalogs_.known().stamp.cluster) return;
   lonely_rounds_ = 0;

@@ -56,7 +56,7 @@ class Gossip {
   // By LeaseNow(): until when no publish or removal can return that the node has not heard of. That is
   // kAnswerLasts after it asked, and most witnesses' own disks had stored nothing that it lacks. A leader
   // with proof may speak for them. A witness that has restarted may have forgotten a publish, so until it has
-  // had a lease its word counts only if all the others answer too.
+  // had a lease its word counts only if all the others answer too, from their own disks.
   Time LeaseEnd() const;
   // For the leader, whose publishes must outwait the peers that this node has kept from saying so.
   LeasedVersions leased() const { return leases_.Outstanding(context_.host.Now()); }
@@ -103,7 +103,7 @@ class Gossip {
   bool HasSeenElsewhere(const DiskAddresses& disks) const;
   bool WitnessesBearOut() const;
   Time WhenMostAnswered(Time Answers::* kind) const;
-  Time WhenAllAnswered(Time Answers::* kind) const;
+  Time WhenAllAnswered(Time Answers::* kind, bool from_own_disks) const;
   Answers AnswersOf(const std::string& name) const;
   std::set<std::string> ChooseWitnesses() const;
   void Learn(const CatalogNews& news);

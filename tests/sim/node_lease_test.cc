@@ -102,6 +102,14 @@ TEST_F(NodeLeaseTest, EmptyDisksAtTheWitnessesAddressesGiveNoLease) {
   EXPECT_EQ(CountUnmarked(), 0);
 }
 
+TEST_F(NodeLeaseTest, NorDoesOneExcuseAWitnessThatHasRestartedAndMayHaveAnOldDisk) {
+  WipeAndStart(2);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(CountUnmarked(), 3);
+  Restart(1);
+  EXPECT_EQ(CountUnmarked(), 0);
+}
+
 TEST_F(NodeLeaseTest, NodesThatALeaderRefusesServeOnlyWithAMark) {
   answer_ = {.refusal = {kOtherCluster, "another cluster"}};
   Lead();

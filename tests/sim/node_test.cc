@@ -322,6 +322,13 @@ TEST_F(RecoveredCallerTest, ANodeThatHasJustStartedTriesItsOwnControllersFirst) 
   EXPECT_TRUE(FollowsNotice());
 }
 
+TEST_F(RecoveredCallerTest, ANodeWithAnEmptyDiskFollowsNoNotice) {
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  WipeAndStart(0);
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_FALSE(FollowsNotice());
+}
+
 TEST_F(RecoveredCallerTest, ACopyWhoseFirstNodeAloneHasStartedIsNotHeeded) {
   control_.catalog.lineage.branches.pop_back();
   Move("b");

@@ -41,6 +41,20 @@ TEST_F(NodeUpkeepTest, APurgeDoesNotHideTheSkippedNumbersFromReaders) {
   EXPECT_TRUE(were_watched);
 }
 
+TEST_F(NodeUpkeepTest, TheSpareCatalogHasEachVersionThatTheNodeHasShown) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  const Uid version = Seal(ChangeKind::kReplace, CountingRows(10, 200));
+  control_.Publish();
+  TellAll();
+  while (nodes_[0]->agent().catalog().stamp.published < 2) simulator_.RunFor(10us);
+  for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
+  nodes_[0]->disk().Corrupt(kCatalogSnapshotFile, 40);
+  Restart(0);
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 2);
+  EXPECT_EQ(Read(0, version), "201");
+}
+
 TEST_F(NodeUpkeepTest, AnOpenDraftDoesNotSlowASweepThatIsOverdue) {
   StartNodes();
   Publish(ChangeKind::kReplace, CountingRows(400'000, 0));

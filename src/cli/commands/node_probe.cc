@@ -20,6 +20,14 @@ bool IsOlder(const View& view, const View& other) {
   return GetViewRequest{.known = view.revision, .known_version = view.mark()}.IsOlderThan(other);
 }
 
+// Nothing if the server has no sound view of that model.
+Result<std::optional<View>> ReadView(const Result<Bytes>& bytes, const GetViewRequest& request) {
+  if (!bytes.ok()) return bytes.status();
+  SHEAF_ASSIGN(GetViewReply reply, Decode<GetViewReply>(*bytes));
+  if (reply.view && (!reply.view->Validate().ok() || reply.view->model != request.model)) reply.view.reset();
+  return std::move(reply.view);
+}
+
 Bytes EncodeCall(const Manifest& manifest, const NodeProbe::Question& question) {
   const uint32_t count = question.row ? 1 : 0;
   Buffer call(sizeof(ShardCallHeader) + count * (sizeof(uint64_t) + sizeof(CallSection)));
@@ -61,7 +69,6 @@ Result<std::unique_ptr<NodeProbe>> NodeProbe::Connect(const ClusterConfig& confi
 
 NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
     : entry_points_(security.resolver()->FindServers(config.seeds, Resolver::kUsualPatience)),
-      routers_(security.resolver()->FindServers(config.routers, Resolver::kUsualPatience)),
       controllers_(config.controllers),
       model_(config.model),
       security_(std::move(security)),
@@ -77,7 +84,8 @@ NodeProbe::NodeProbe(const ClusterConfig& config, Security security)
                              healths_[address] = health;
                            }}) {
   security_.identity().BindToFirstAnswer(false);
-  entry_points_.insert(entry_points_.end(), routers_.begin(), routers_.end());
+  std::ranges::copy(security_.resolver()->FindServers(config.routers, Resolver::kUsualPatience),
+                    std::back_inserter(entry_points_));
 }
 
 Result<View> NodeProbe::FetchView() {
@@ -106,8 +114,7 @@ Result<std::vector<View>> NodeProbe::Fetch(const std::vector<GetViewRequest>& re
   Result<std::vector<View>> views = FetchFrom(entry_points_, requests);
   if (!views.ok()) {
     // The seeds may all have been replaced, or disagree.
-    Result<std::vector<View>> from_leader =
-        FetchFrom(security_.resolver()->FindServers(controllers_, Resolver::kUsualPatience), requests);
+    Result<std::vector<View>> from_leader = FetchFrom(FindControllers(), requests);
     if (from_leader.ok()) return from_leader;
   }
   const auto was_silent = [&](const std::string& address) { return silent_.erase(address) > 0; };
@@ -155,15 +162,14 @@ Result<std::vector<View>> NodeProbe::FetchFrom(const std::vector<std::string>& a
     for (size_t i = 0; i < addresses.size(); ++i) {
       const Result<Bytes>& bytes = replies[(views.size() * addresses.size()) + i];
       bytes.ok() ? moved_seeds_.OnAnswer(addresses[i]) : moved_seeds_.OnFailure(addresses[i]);
-      Result<GetViewReply> reply = bytes.ok() ? Decode<GetViewReply>(*bytes) : bytes.status();
-      if (!reply.ok()) {
-        failure = reply.status().Within(Cat("no seed answers (", addresses.size(), " tried)"));
-      } else if (std::optional<View>& view = reply->view;
-                 view && view->Validate().ok() && view->model == request.model) {
-        offers[addresses[i]] = *std::move(view);
+      Result<std::optional<View>> view = ReadView(bytes, request);
+      if (!view.ok()) {
+        failure = view.status().Within(Cat("no seed answers (", addresses.size(), " tried)"));
+      } else if (std::optional<View>& given = *view; given) {
+        offers[addresses[i]] = *std::move(given);
       }
     }
-    SHEAF_TRY(Bind(offers));
+    SHEAF_TRY(Bind(offers, request));
     NoteHellos();
     if (offers.empty()) return failure;
     for (const auto& [address, view] : offers) in_doubt_ = in_doubt_ && !IsANodeUnderLease(address);
@@ -173,12 +179,26 @@ Result<std::vector<View>> NodeProbe::FetchFrom(const std::vector<std::string>& a
   return views;
 }
 
-Status NodeProbe::Bind(std::map<std::string, View>& offers) {
+Status NodeProbe::Bind(std::map<std::string, View>& offers, const GetViewRequest& request) {
   LocalIdentity& identity = security_.identity();
   FirstViews first;
-  for (const auto& [address, view] : offers) {
-    if (identity.founded() || view.cluster.empty()) continue;
-    first.Add(address, std::ranges::count(routers_, address) > 0 ? Source::kRouter : Source::kNode, view);
+  const auto add = [&](const std::string& address, const View& view) {
+    if (identity.founded() || view.cluster.empty()) return;
+    const std::lock_guard lock(mutex_);
+    const Hello& server = hellos_.at(address);
+    first.Add(address, SourceOf(server), view, server.name, !MayBeStale(healths_.at(address)));
+  };
+  for (const auto& [address, view] : offers) add(address, view);
+  if (first.NeedsSecondOpinion()) {
+    std::vector<Call> calls;
+    for (const std::string& address : FindControllers()) {
+      if (!silent_.contains(address)) calls.push_back({address, Encode(request)});
+    }
+    const std::vector<Result<Bytes>> replies = CallAll(kGetView, calls);
+    for (size_t i = 0; i < calls.size(); ++i) {
+      const Result<std::optional<View>> view = ReadView(replies[i], request);
+      if (view.ok()) add(calls[i].address, view->value_or(View()));
+    }
   }
   if (!first.empty()) {
     SHEAF_ASSIGN(const View chosen, first.Decide());
@@ -187,6 +207,10 @@ Status NodeProbe::Bind(std::map<std::string, View>& offers) {
   std::erase_if(
       offers, [own = identity.cluster().founding](const auto& offer) { return offer.second.cluster != own; });
   return {};
+}
+
+std::vector<std::string> NodeProbe::FindControllers() const {
+  return security_.resolver()->FindServers(controllers_, Resolver::kUsualPatience);
 }
 
 void NodeProbe::NoteHellos() {

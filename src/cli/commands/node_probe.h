@@ -62,14 +62,14 @@ class NodeProbe {
   Result<std::vector<View>> FetchFrom(const std::vector<std::string>& addresses,
                                       const std::vector<GetViewRequest>& requests);
   // Unless it is bound already. Either way, it takes other clusters' views out of `offers`.
-  Status Bind(std::map<std::string, View>& offers);
+  Status Bind(std::map<std::string, View>& offers, const GetViewRequest& request);
+  std::vector<std::string> FindControllers() const;
   void NoteHellos();
   bool IsANodeUnderLease(const std::string& address);
   std::vector<std::string> SomeOtherNodes(const View& view) const;
   std::vector<Result<Bytes>> CallAll(uint16_t type, const std::vector<Call>& calls);
 
   std::vector<std::string> entry_points_;
-  std::vector<std::string> routers_;
   std::vector<std::string> controllers_;
   std::string model_;
   uint64_t mark_ = 0;  // of the last view that FetchView() gave

@@ -54,6 +54,24 @@ TEST(NodeProbe, DoesNotChooseBetweenSeedsOfTwoClustersUnlessAControllerDoes) {
   EXPECT_EQ(NodeProbe(config, Security::Insecure()).FetchView()->cluster, kOwn);
 }
 
+TEST(NodeProbe, FollowsNoRehearsalThatOneSeedLeadsTo) {
+  const Seed leader(Seed::ViewOf(kOwn, 1), Role::kController);
+  const Seed flagged(Seed::ViewOf(kForeign, 3));
+  ClusterConfig config{.seeds = {flagged.address(), "127.0.0.1:1"}};
+  config.controllers = {leader.address()};
+  EXPECT_EQ(NodeProbe(config, Security::Insecure()).FetchView()->cluster, kOwn);
+
+  View descendant = Seed::ViewOf(kForeign, 3);
+  descendant.ancestors = {kOwn};
+  const Seed plain(descendant);
+  const Seed own(Seed::ViewOf(kOwn, 1));
+  EXPECT_THAT(NodeProbe({.seeds = {plain.address(), own.address()}}, Security::Insecure())
+                  .FetchView()
+                  .status()
+                  .message(),
+              testing::HasSubstr("the seeds disagree"));
+}
+
 TEST(NodeProbe, BindsToItsSeedsClusterAndNotToThatOfALeftoverRouter) {
   const Seed own(Seed::ViewOf(kOwn, 1));
   const Seed leftover(Seed::ViewOf(kForeign, 3), Role::kRouter);
