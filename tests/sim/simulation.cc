@@ -36,7 +36,10 @@ constexpr std::array<std::string_view, 7> kRecordFiles = {
     kCatalogSnapshotFile,       kCatalogLogFile,   kSpareCatalogFile, Witness::kFileName,
     GuardedDisk::kRoomFileName, kCopyListFileName, "purge-due"};
 
-bool IsRecord(const std::string& file) {
+bool IsRecord(std::string_view file) {
+  // A write that failed leaves this for the next to replace.
+  constexpr std::string_view kUnfinished = ".new";
+  if (file.ends_with(kUnfinished)) file.remove_suffix(kUnfinished.size());
   return std::ranges::count(kRecordFiles, file) > 0 || file.starts_with(kFolderMarkPrefix);
 }
 
@@ -362,7 +365,7 @@ class Run {
       std::set<CopyKey> extra = node->CopiesOnDisk();
       const std::vector<std::string> files = *node->disk().List();
       if (extra.empty() && (!std::ranges::all_of(files, IsRecord) || files.size() > kRecordFiles.size() + 1))
-        return Cat(node->name(), " keeps files");
+        return Cat(node->name(), " keeps files: ", JoinNames(files));
       for (const Duty& duty : ListDuties(catalog, node->name())) {
         if (!Lists(catalog.replicas[duty.key.shard], node->name()))
           return Cat(node->name(), " keeps a parked copy");
