@@ -25,7 +25,7 @@ class Bytes::Pool {
     Block* block = own.Pop(capacity);
     if (block == nullptr) {
       // A pool grows only after a miss, so this is soon enough to heed a new limit.
-      own.most_bytes_ = kThreadPart.bytes();
+      own.most_bytes_ = std::min(kThreadPart.bytes(), kAllThreadsPart.bytes() / std::max<size_t>(threads, 1));
       if (const std::unique_lock lock(common_mutex, std::try_to_lock); lock) {
         common.most_bytes_ = kCommonPart.bytes();
         block = common.Pop(capacity);
@@ -57,7 +57,9 @@ class Bytes::Pool {
   static Pool& OfThisThread() {
     if (lent != nullptr) return *lent;
     struct Owner {
+      Owner() { ++threads; }
       ~Owner() {
+        --threads;
         gone = true;
         pool.Empty();
       }
@@ -73,6 +75,8 @@ class Bytes::Pool {
   static constexpr size_t kLargestPooled = size_t{8} << 20;
   static constexpr size_t kLargestTouched = size_t{1} << 20;  // a larger one may be far from full
   static constexpr MemoryPart kThreadPart{.most_bytes = size_t{64} << 20, .one_in = 128};
+  // No thread can empty another's pool, and a router has threads for each model.
+  static constexpr MemoryPart kAllThreadsPart{.one_in = 8};
   static constexpr MemoryPart kCommonPart{.most_bytes = size_t{256} << 20, .one_in = 32};
 
   explicit constexpr Pool(size_t most_bytes) noexcept : most_bytes_(most_bytes) {}
@@ -112,7 +116,8 @@ class Bytes::Pool {
     bytes_ = 0;
   }
 
-  static inline thread_local bool gone = false;  // the thread is ending
+  static inline thread_local bool gone = false;   // the thread is ending
+  static inline std::atomic<size_t> threads = 0;  // that have a pool
   static inline std::mutex common_mutex;
   static Pool common;  // guarded by common_mutex
 

@@ -1,14 +1,17 @@
 #include "base/bytes.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 #include <sanitizer/asan_interface.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <latch>
 #include <thread>
 #include <vector>
 
 #include "base/sanitizers.h"
+#include "base/test_memory_limit.h"
 
 namespace sheaf {
 namespace {
@@ -60,6 +63,29 @@ TEST(BytesTest, IsExtendedInPlaceOnlyWhereNoOtherSliceCouldSeeIt) {
   bytes = bytes.Slice(1, 2);
   EXPECT_TRUE(extend(bytes).empty());
   EXPECT_TRUE(extend({}).empty());
+}
+
+TEST(BytesTest, ThePoolsOfManyThreadsTogetherKeepAnEighthOfTheMemory) {
+  constexpr int kThreads = 64;
+  const TestMemoryLimit limit(64);
+  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = allocated();
+  std::latch begun(kThreads);
+  std::latch idle(kThreads);
+  std::latch measured(1);
+  std::vector<std::jthread> threads(kThreads);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      Bytes::OwnPool();
+      begun.arrive_and_wait();
+      std::ignore = Buffer(size_t{256} << 10);
+      idle.count_down();
+      measured.wait();
+    });
+  }
+  idle.wait();
+  EXPECT_LT(allocated(), before + (size_t{8} << 20));
+  measured.count_down();
 }
 
 TEST(BytesTest, ABlockTakenUnderALoanIsTheLendersAndGoesBackToIt) {

@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "base/allocator_slack.h"
 #include "base/bytes.h"
 #include "base/clock.h"
 #include "base/out_of_memory.h"
@@ -61,8 +62,12 @@ bool IsTimeToTrim() {
 }  // namespace
 
 void ReviewServerLimits() {
+  static std::atomic<uint64_t> bounded_for_bytes = 0;
   is_server = true;
   Measure();
+  if (const CgroupLimits limits = ServerLimits();
+      limits.used_bytes > 0 && bounded_for_bytes.exchange(limits.memory_bytes) != limits.memory_bytes)
+    BoundAllocatorSlack(limits.memory_bytes);
 }
 
 void NoteServerLimits(const CgroupLimits& limits) { Note(limits, 0); }

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+namespace sheaf {
+
+// glibc gives each thread a heap. Once a large block has been freed, each keeps twice that much free at its
+// end, which nothing can make it give back. A router has threads for each model, so that could fill its
+// container. After this, hundreds of heaps keep at most an eighth of `limit_bytes` together.
+//
+// It holds for the whole process, so it is for servers, and never for a library's host.
+void BoundAllocatorSlack(uint64_t limit_bytes);
+
+}  // namespace sheaf
