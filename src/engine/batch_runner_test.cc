@@ -340,6 +340,26 @@ TEST_F(BatchRunnerTest, APauseOfTheReaderDoesNotShowThatAFloorIsNotPublished) {
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
+// gRPC's callers do not retry kVersionUnavailable, and a promotion may have returned.
+TEST_F(BatchRunnerTest, CutOffNodesDoNotShowThatAModelHasOnlyHeldVersions) {
+  in_router_ = true;
+  Begin(LookupPath::kDirect);
+  view_.held = std::exchange(view_.versions, {});
+  view_.held.front().manifest.held = true;
+  view_.published = view_.released = 1;
+  ShowView();
+  for (const uint64_t floor : {0, 1}) {
+    for (const Health health : {Health::kServing, Health::kCutOff}) {
+      const Asked& asked = Ask("wide", 1, {.deadline = 12ms, .min_version = floor});
+      ready_.back().names_model = true;
+      Go();
+      currency_->OnAnswer(Source::kNode, health, now_, now_);
+      Wait(20ms);
+      EXPECT_EQ(asked.code(), health == Health::kServing ? Code::kVersionUnavailable : Code::kUnavailable);
+    }
+  }
+}
+
 TEST_F(BatchRunnerTest, AShortWaitWithNoAnswerDoesNotShowThatAFloorIsNotPublished) {
   Begin(LookupPath::kDirect);
   for (const bool is_answered : {false, true}) {

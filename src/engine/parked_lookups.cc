@@ -56,7 +56,7 @@ bool IsFinalThoughItMayExist(const Status& why, const Routes& routes, const Pend
   const uint64_t known = std::max(routes.released, newest ? newest->number() : 0);
   const bool is_final = lookup.names_model || (lookup.exact.number != 0 && !lookup.relayed);
   return is_final && why.code() == Code::kVersionUnavailable &&
-         std::max(lookup.exact.number, lookup.request.min_version) > known;
+         (lookup.exact.number == 0 || lookup.exact.number > known);
 }
 
 }  // namespace
