@@ -196,6 +196,7 @@ The manual lists [what is still open](../README.md#known-issues).
 | [cost-of-the-fixes](cost-of-the-fixes.md) | 2027-01-07 | What the fixes since `6ff5b9c` changed in speed, formats, protocol and availability |
 | [cost-of-closing-by-design](cost-of-closing-by-design.md) | 2027-01-08 | The main job before and after the fixes since `58e08e7` |
 | [eased-tests](eased-tests.md), [input-tests-reviewed](input-tests-reviewed.md), [changed-tests-reviewed](changed-tests-reviewed.md) | 2027-01-07 | The verdict on each test that was eased after it failed |
+| [durability-rules-undone](durability-rules-undone.md) | 2027-01-09 | Which test fails without each rule of durability |
 | [later-tests-reviewed](later-tests-reviewed.md) | 2027-01-09 | The verdicts on tests that the fixes since `cb1553f8` changed last |
 | [suspected-outages](suspected-outages.md) | 2027-01-07 | Outages that were suspected, and what came of each |
 | [suspected-losses](suspected-losses.md), [leads-audited](leads-audited.md) | 2027-01-08 | Which suspicions of a loss or a wrong answer were tried, and which were not |

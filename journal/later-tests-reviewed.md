@@ -27,3 +27,15 @@ A model that wrote none of these changes read them, and ran nothing. It covers t
 | The checker's `publishers.py` † | Writers pass `--attempt`, which a cancelled key now needs. | As strict in its rules. It no longer sends parts without that flag to this release. |
 | `retry-key-forgotten.patch` † | It follows the code that it patches. | As strict. It plants the same bug. |
 | `tests/read_sim/router.cc` † | It no longer beats `PauseWatch`, which was deleted. | As strict. No limit or rule changed. |
+
+## Restored since
+
+| Test | Now |
+|---|---|
+| `tests/upgrade/roll.py` | `init` founds the clusters of `cb1553f8` again. One more run keeps a local cluster's founding. |
+| The checker's `finish` | The verdict gives a whole rolling restart 120 s again, unless the run has `--busy`, as the short ones in `make test` do. |
+| The publish and read after two members are erased | They end `test_two_erased_members_get_all_that_the_survivor_has`, which must now pass. |
+| `Durability.ASecondSealAwaitsAThirdCopy…`, whose delta had become a rollback | `ASecondSealAfterADelta…` has both cases with a delta. |
+| `Publication.DeltasDoNotWaitForALongRepair…`, which had become one of rollbacks | `DeltasStayWithTheNodeThatIsMakingTheThirdCopy…` has what still holds of deltas. |
+| `Publication.ADrainingReplicaCounts…`, which had changed its slow node | It has all four cases. The old one now publishes, since its two copies are on two machines. |
+| `Publication.ADeltaDuringALongRepairHasThreeCopies`, a deleted known gap | Nothing was missing: `APublishWaitsForAThirdCopyAsLongAsThatAdvances` demands that copy. |

@@ -19,7 +19,15 @@ Each miss gave up the connection, so the next try also had to fit a handshake.
 With one or two members paused, it took as long as before.
 
 **Open.** Nothing is published if etcd's leader is 700 ms late. Publishes also fail if every member's `fdatasync` takes 900 ms, even with tries of 3 s, though not at 800 ms.
-Longer calls and a longer lease have not been tried: they would slow every failover, and the waits that keep a deposed leader harmless depend on the lease.
+
+| Tried later, in `experiments/slow-etcd` | 700 ms late | Syncs of 900 ms |
+|---|---|---|
+| Nothing | Failed. A leader was elected after 22 s, but could not keep a lease of 2 s. | Passed 1 of 1, so it is a race. |
+| A lease of eight times what the campaign's reads took, from 2 to 12 s | Failed: calls timed out, so the election took 35 s. | Failed 1 of 1. |
+| That, and calls of up to 10 s once one has timed out | Passed 2 of 2, in about 40 s for one publish. | Failed 2 of 2. |
+
+Neither was kept. The gain is one marginal case, and after any ordinary outage of etcd a call to a member that stays silent would hold up the election for 10 s.
+Still to try: asking all members at once on connections that are kept, so that patience costs nothing and a timeout needs no new handshake.
 
 **Tests.** `tests/scenarios/test_slow_etcd.py` fails without the fix. `tests/bugs/test_late_etcd_member.py` and `tests/bugs/test_slow_etcd_disks.py` are expected to fail.
 The first of those keeps its mark at 450 ms, where it passes with little time to spare.

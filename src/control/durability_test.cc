@@ -220,6 +220,91 @@ TEST(Durability, ARollbackPassesADeltaThatWaits) {
   EXPECT_LT(cluster.now - start, 500ms);
 }
 
+TEST(Durability, ARollbackWaitsForAStandInThatIsNotInALongRepair) {
+  Cluster cluster;
+  FakeNode& spare = cluster.AddNode("spare");
+  spare.stalled = true;
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(3s);
+  const DraftRef draft = cluster.CommitFor(Cluster::Rollback("back", 1), 10s);
+  EXPECT_EQ(cluster.Retained().back(), 2);
+  spare.stalled = false;
+  ASSERT_THAT(cluster.Commit(draft), IsVersion(3));
+  EXPECT_TRUE(cluster.Holds("spare", 3, 0));
+}
+
+TEST(Durability, APromotionWaitsForARepairForHalfAMinute) {
+  Cluster cluster;
+  BeginDraft held = Cluster::Replace("held");
+  held.hold = true;
+  ASSERT_THAT(cluster.Publish(held), IsVersion(3));
+  cluster.AddSlowSpare("s0r2").advances = true;
+  cluster.CommitFor({.key = "promote", .kind = DraftKind::kPromotion, .rollback_to = 3}, 20s);
+  EXPECT_EQ(cluster.Retained().back(), 3);
+  cluster.Run(15s);
+  EXPECT_EQ(cluster.Retained().back(), 4);
+}
+
+TEST(Durability, ACandidateThatHasItsNumberAwaitsNoRepair) {
+  Cluster cluster;
+  cluster.RunUntilProposed(*cluster.Write(Cluster::Delta()));
+  FakeNode& third = cluster.nodes["s0r2"];
+  third.copies.clear();
+  third.stalled = third.repairing = third.advances = true;
+  cluster.Elect();
+  cluster.Run(10s);
+  EXPECT_EQ(cluster.Retained().back(), 3);
+}
+
+TEST(Durability, ThreeStandInsThatStallEndTheSearch) {
+  Cluster cluster;
+  cluster.options.replace_after = 1h;
+  cluster.Elect();
+  for (int spare = 0; spare < 6; ++spare) cluster.AddSlowSpare(Cat("spare", spare));
+  cluster.AddSlowSpare("s0r2").refusal = {Code::kNoSpace, "short of memory"};
+  cluster.Run(3s);
+  cluster.CommitFor(Cluster::Delta(), 110s);
+  EXPECT_EQ(cluster.Retained().back(), 3);
+}
+
+TEST(Durability, ALongSealOnEveryReplicaIsNoStall) {
+  Cluster cluster;
+  for (auto& [name, node] : cluster.nodes) node.stalled = true;
+  cluster.AddNode("spare");
+  cluster.CommitFor(Cluster::Replace("large"), 70s);
+  EXPECT_THAT(cluster.Saved().replicas[0], Not(Contains("spare")));
+}
+
+TEST(Durability, WithOneLiveReplicaOnlyDrainingNodesMakeTheSecondCopy) {
+  for (const bool draining : {true, false}) {
+    Cluster cluster;
+    cluster.UnseatTwo();
+    for (const char* name : {"s0r0", "s0r1"})
+      ASSERT_TRUE(!draining || cluster.Call<Empty>(kChangeNode, ChangeNode{name}).ok());
+    for (const char* witness : {"x", "y"}) cluster.AddNode(witness);
+    cluster.Run(10s);
+    const DraftRef draft = *cluster.Write(Cluster::Delta());
+    for (const char* name : {"after-s0r0", "after-s0r1"}) cluster.nodes[name].running = false;
+    cluster.Run(5s);
+    cluster.Send(kCommitDraft, CommitDraft{draft});
+    cluster.Run(20s);
+    EXPECT_EQ(cluster.Retained().back(), draining ? 3 : 2);
+  }
+}
+
+TEST(Handover, ANodeThatHasGotTheBaseSinceTheDraftBeganParksItsThirdCopy) {
+  Cluster cluster;
+  const DraftRef early = *cluster.Write(Cluster::Replace("early"));
+  cluster.nodes["s0r2"].running = false;
+  cluster.AddNode("heir");
+  cluster.Run(3s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  for (const char* name : {"a", "z"}) cluster.AddNode(name);
+  cluster.Run(1s);
+  ASSERT_THAT(cluster.Commit(early), IsVersion(4));
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::ElementsAre("s0r0", "s0r1", "s0r2", "heir"));
+}
+
 TEST(Durability, AStandInThatStallsGivesWayToAnother) {
   Cluster cluster;
   cluster.AddSlowSpare("a-stuck");
@@ -308,6 +393,41 @@ TEST(Handover, TheHoldersOfADraftsRowsGetItsBase) {
   EXPECT_THAT(cluster.nodes["s0r0"].copies, testing::IsEmpty());
 }
 
+TEST(Handover, ADraftWaitsWhileTheHoldersOfItsRowsFetchItsBase) {
+  Cluster cluster;
+  const DraftRef draft = *cluster.Write(Cluster::Replace("slow"));
+  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
+  cluster.Run(1s);
+  for (const char* name : {"s0r0", "s0r1", "s0r2"})
+    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{name}).ok());
+  cluster.Run(6s);
+  ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
+  for (auto& [name, node] : cluster.nodes) node.stalled = node.advances = true;
+  cluster.Send(kCommitDraft, CommitDraft{draft});
+  cluster.Run(1s);
+  const Uid candidate = cluster.Saved().FindDraft(draft.id)->candidate->manifest.identity;
+  for (auto& [name, node] : cluster.nodes) node.lost = {candidate};
+  cluster.Run(20s);
+  for (auto& [name, node] : cluster.nodes) {
+    node.lost.clear();
+    node.stalled = false;
+  }
+  EXPECT_THAT(cluster.Commit(draft), IsVersion(4));
+}
+
+TEST(Handover, NoCopyIsReleasedOnAReportThatFollowsAnOlderCatalog) {
+  Cluster cluster;
+  cluster.AddNode("spare");
+  cluster.Run(5s);
+  const Catalog old = cluster.nodes["s0r1"].known;
+  cluster.Send(kChangeNode, ChangeNode{"s0r0"});
+  for (const Time end = cluster.now + 10s; cluster.now < end; cluster.Step())
+    cluster.nodes["s0r1"].known = old;
+  EXPECT_TRUE(cluster.Holds("s0r0", 2, 0) && cluster.Holds("spare", 2, 0));
+  cluster.Run(5s);
+  EXPECT_FALSE(cluster.Holds("s0r0", 2, 0));
+}
+
 TEST(Handover, ADeadNodeThatWasReleasedDoesNotBecomeAHolderAgain) {
   Cluster cluster;
   cluster.AddNode("spare");
@@ -359,8 +479,11 @@ TEST(FailedDisks, TwoOfAShardLoseTheirSeats) {
 TEST(FailedDisks, WithNoSpareTheCopyIsParkedOnceAndInherited) {
   TestCluster cluster(2);
   ASSERT_THAT(cluster.Publish(Cluster::Replace("one", {"b"})), IsVersion(1));
+  // So that the copy is not parked on the node that would be chosen later.
+  for (const char* name : {"s1r0", "s1r1"}) cluster.nodes[name].free_disk_bytes = 1;
   FailDisk(cluster.nodes["s0r0"], 1h);
   cluster.Run(10s);
+  for (const char* name : {"s1r0", "s1r1"}) cluster.nodes[name].free_disk_bytes.reset();
   const std::vector<std::string> holders = cluster.Saved().Current()->holders[0];
   ASSERT_THAT(holders, testing::SizeIs(4));
   const uint64_t copies_made = cluster.nodes[holders.back()].copies_made;
@@ -369,6 +492,19 @@ TEST(FailedDisks, WithNoSpareTheCopyIsParkedOnceAndInherited) {
   EXPECT_EQ(cluster.nodes[holders.back()].copies_made, copies_made);
   const DraftRef draft = *cluster.Write(Cluster::Delta());
   EXPECT_EQ(cluster.Saved().FindDraft(draft.id)->holders[0], holders);
+}
+
+TEST(FailedDisks, ALeaderWithoutProofHasTheirCopiesMadeToo) {
+  Cluster cluster;
+  for (const char* name : {"s0r0", "s0r1"}) {
+    FailDisk(cluster.nodes[name], 1h);
+    cluster.nodes[name].syncs_witness = false;
+  }
+  cluster.Elect();
+  cluster.AddNode("spare");
+  cluster.Run(20s);
+  ASSERT_THAT(cluster.Saved().replicas[0], Not(Contains("spare")));
+  EXPECT_TRUE(cluster.Holds("spare", 2, 0));
 }
 
 TEST(FailedDisks, NoOtherCopyIsReleasedOnTheWordOfOne) {
@@ -385,7 +521,12 @@ TEST(FailedDisks, NoOtherCopyIsReleasedOnTheWordOfOne) {
 }
 
 TEST(Handover, AnEmptiedDrainingNodeStaysAHolderWhileItsSuccessorFills) {
-  for (const std::vector<std::string>& silent : {std::vector<std::string>{}, {"spare"}, {"s0r2"}}) {
+  struct Case {
+    std::vector<std::string> silent;
+    std::vector<std::string> lacking;
+  };
+  for (const auto& [silent, lacking] :
+       {Case{{}, {"s0r0"}}, Case{{"spare"}, {"s0r0"}}, Case{{"s0r2"}, {"s0r0", "s0r1", "spare"}}}) {
     Cluster cluster;
     FakeNode& successor = cluster.AddSlowSpare("spare");
     successor.advances = true;
@@ -394,12 +535,12 @@ TEST(Handover, AnEmptiedDrainingNodeStaysAHolderWhileItsSuccessorFills) {
     cluster.Run(5s);
     for (const std::string& name : silent) cluster.nodes[name].running = false;
     cluster.Run(5s);
-    const Uid identity = cluster.Saved().Current()->manifest.identity;
-    for (const char* name : {"s0r0", "s0r1"}) cluster.nodes[name].lost = {identity};
+    for (const std::string& name : lacking)
+      cluster.nodes[name].lost = {cluster.Saved().Current()->manifest.identity};
     cluster.Run(10s);
     EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r0"));
     for (const std::string& name : silent) cluster.nodes[name].running = true;
-    cluster.nodes["s0r1"].lost.clear();
+    for (const char* name : {"s0r1", "spare"}) cluster.nodes[name].lost.clear();
     successor.stalled = false;
     cluster.Run(10s);
     EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("s0r0")));
