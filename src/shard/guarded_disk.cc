@@ -14,6 +14,8 @@ constexpr uint64_t kBlockBytes = 4096;
 // A rollback may double each record, and a new record lies beside the old one for a moment.
 constexpr uint64_t kLeastRoomFactor = 3;
 constexpr uint64_t kRoomFactor = 4;
+// XFS creates no file unless it has room for new inodes, and for every tree to split.
+constexpr uint64_t kRoomToCreateBytes = uint64_t{1} << 20;
 
 // A file system cannot compress it away.
 std::string Noise(uint64_t block) {
@@ -182,14 +184,15 @@ void GuardedDisk::KeepRoom() {
   }
   uint64_t records = 0;
   for (const auto& [name, bytes] : record_bytes_) records += bytes;
-  if (wanted_room_bytes_ < kLeastRoomFactor * records) wanted_room_bytes_ = kRoomFactor * records;
+  if (wanted_room_bytes_ < kRoomToCreateBytes + (kLeastRoomFactor * records))
+    wanted_room_bytes_ = kRoomToCreateBytes + (kRoomFactor * records);
   if (*room_bytes_ >= wanted_room_bytes_) return;
   const Result<std::unique_ptr<WritableFile>> file = env_.Create(kRoomFileName);
   if (!file.ok()) return;
   uint64_t written = 0;
   while (written < wanted_room_bytes_ && (*file)->Append(std::array{AsBytes(Noise(written))}).ok())
     written += kBlockBytes;
-  room_bytes_ = (*file)->Flush().ok() ? written : 0;
+  room_bytes_ = (*file)->Sync().ok() ? written : 0;
 }
 
 Status GuardedDisk::ReadProbe(bool from_disk) {

@@ -36,6 +36,13 @@ TEST(GuardedDisk, RecordsCanGrowOnADiskThatSomethingElseKeepsFull) {
   }
 }
 
+TEST(GuardedDisk, ItsRoomOutlastsAPowerCutAndIsEnoughToCreateAFileOnXfs) {
+  MemoryEnv folder;
+  ASSERT_TRUE(WriteCheckedFile(*std::make_unique<GuardedDisk>(folder), "list", "small").ok());
+  folder.Crash(/*seed=*/1);
+  EXPECT_GT(*(*folder.Open(GuardedDisk::kRoomFileName))->Size(), uint64_t{1} << 20);
+}
+
 // Open, so this is expected to fail: journal/bugs/other-writer-takes-rollbacks-room.md.
 TEST(GuardedDisk, KnownGapRecordsCanGrowThoughSomethingElseWritesDuringASave) {
   MemoryEnv folder;

@@ -139,7 +139,7 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
     # Each version leaves its retry key, of 2,000 kept.
     assert footprints[1] - footprints[0] < 50 * DELTAS // 2
     cluster.kill(*cluster.processes())
-    assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes
+    assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes + 2**20  # the fixed part of its reserve
     cluster.up()
     cluster.assert_serves(version, {"t": table})
     cluster.assert_serves(version - 1, {"t": previous}, "--version", version - 1)
