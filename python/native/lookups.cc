@@ -53,22 +53,21 @@ class Mailbox {
     replies_.emplace_back(ticket, std::move(reply));
   }
 
-  // (ticket, reply or exception), in the order that they finished.
-  nb::list Drain() {
-    if (guard_.forked()) return {};  // an inherited loop still watches it, but the signal is the parent's
-    std::list<std::pair<uint64_t, Reply>> taken;
+  // Appends (ticket, reply or exception), in the order that they finished. If Python raises meanwhile, as at
+  // Ctrl-C, the rest are left for the next call.
+  void Drain(nb::list out) {
+    if (guard_.forked()) return;  // an inherited loop still watches it, but the signal is the parent's
     {
       const std::lock_guard lock(mutex_);
       eventfd_t count = 0;
       eventfd_read(descriptor_, &count);
-      taken.swap(replies_);
+      taken_.splice(taken_.end(), replies_);
     }
-    nb::list out;
-    for (auto& [ticket, reply] : taken) {
+    for (; !taken_.empty(); taken_.pop_front()) {
+      auto& [ticket, reply] = taken_.front();
       out.append(nb::make_tuple(
           ticket, reply.status().ok() ? nb::cast(std::move(reply)) : ExceptionFor(reply.status())));
     }
-    return out;
   }
 
  private:
@@ -76,6 +75,7 @@ class Mailbox {
   const int descriptor_;
   std::mutex mutex_;
   std::list<std::pair<uint64_t, Reply>> replies_;  // guarded by mutex_
+  std::list<std::pair<uint64_t, Reply>> taken_;    // only the loop's thread uses it
 };
 
 // Python's handle on a mailbox. Lookups in flight share the mailbox itself, and so need no GIL to let go.
@@ -315,7 +315,7 @@ void BindLookups(nb::module_& module) {
   nb::class_<MailboxHandle>(module, "Mailbox")
       .def(nb::init<>())
       .def("fileno", [](const MailboxHandle& handle) { return handle.mailbox->descriptor(); })
-      .def("drain", [](const MailboxHandle& handle) { return handle.mailbox->Drain(); });
+      .def("drain", [](const MailboxHandle& handle, nb::list out) { handle.mailbox->Drain(std::move(out)); });
 
   nb::class_<FlightHandle>(module, "Flight")
       .def("abandon", &FlightHandle::Abandon)

@@ -170,7 +170,9 @@ nb::object Reply::Dequantized(size_t feature, const python::Rows& rows) const {
   const std::array<npy_intp, 2> shape{at.rows, at.shape.dim};
   nb::object values = Checked(PyArray_SimpleNew(2, shape.data(), NPY_FLOAT32));
   auto* floats = static_cast<float*>(PyArray_DATA(reinterpret_cast<PyArrayObject*>(values.ptr())));
-  RaiseIfFailed(Dequantize(at.shape, std::as_bytes(std::span(rows.data(), rows.size())),
+  // A pooled vector may be wider than any stored row.
+  const TableShape unit{at.shape.type == ElementType::kFloat32 ? 1 : at.shape.dim, at.shape.type};
+  RaiseIfFailed(Dequantize(unit, std::as_bytes(std::span(rows.data(), rows.size())),
                            {floats, size_t{at.rows} * at.shape.dim}));
   return values;
 }

@@ -15,6 +15,7 @@ class Inbox:
         self.mailbox = _native.Mailbox()
         self.new_ticket = itertools.count().__next__
         self._waiting: dict[int, asyncio.Future[_native.Reply]] = {}
+        self._arrived: list[tuple[int, _native.Reply | Exception]] = []
         loop.add_reader(self.mailbox.fileno(), self._deliver)
 
     async def expect(self, ticket: int) -> _native.Reply:
@@ -26,7 +27,15 @@ class Inbox:
             del self._waiting[ticket]
 
     def _deliver(self) -> None:
-        for ticket, outcome in self.mailbox.drain():
+        try:
+            self._wake_tasks()
+        except BaseException:  # As at Ctrl-C. The loop may run again, and the mailbox signals only once.
+            self._wake_tasks()
+            raise
+
+    def _wake_tasks(self) -> None:
+        self.mailbox.drain(self._arrived)
+        for ticket, outcome in self._arrived:
             future = self._waiting.get(ticket)
             if future is None or future.done():
                 continue
@@ -34,6 +43,7 @@ class Inbox:
                 future.set_exception(outcome)
             else:
                 future.set_result(outcome)
+        self._arrived.clear()
 
 
 _inboxes: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, Inbox] = weakref.WeakKeyDictionary()

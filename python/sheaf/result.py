@@ -82,6 +82,10 @@ class LookupResult(_native.RowsByTable, Mapping[str, NDArray[Any]]):
         fields = self._reply.timing()
         return Timing(*fields) if fields else None
 
+    def get(self, table: str | int, default: Any = None) -> Any:
+        """`default` only if the request lacks the table. One that it names twice raises KeyError."""
+        return self[table] if not isinstance(table, str) or table in self._tables else default
+
     def values(self) -> ValuesView[NDArray[Any]]:
         refuse_tracing()
         return self._by_name.values() if self._by_name else super().values()

@@ -5,8 +5,9 @@ import json
 import resource
 import socket
 import ssl
+import types
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -64,6 +65,30 @@ def test_the_hedging_example_gets_past_a_paused_router(
                 assert hedged(order, request, PATIENCE_S, 0.01).tables[0].rows == HALVES[5].tobytes()
         with pytest.raises(grpc.RpcError, match="NOT_FOUND"):
             hedged(methods, caller.request(("none", [5]), min_version=0), PATIENCE_S, PATIENCE_S)
+
+
+def test_the_hedging_example_gets_a_second_opinion(messages: Any) -> None:
+    class Ended(Future[Any]):
+        def code(self) -> Any:
+            return grpc.StatusCode[str(self.exception())]
+
+    def router(outcome: tuple[int, bool] | str) -> Any:
+        call = Ended()
+        if isinstance(outcome, str):
+            call.set_exception(grpc.RpcError(outcome))
+        else:
+            call.set_result(messages.LookupResponse(version=outcome[0], in_doubt=outcome[1]))
+        return types.SimpleNamespace(future=lambda *_, **__: call)
+
+    def ask(*outcomes: tuple[int, bool] | str, **version: int) -> tuple[int, bool]:
+        answer = hedged([*map(router, outcomes)], messages.LookupRequest(**version), PATIENCE_S, PATIENCE_S)
+        return answer.version, answer.in_doubt
+
+    assert ask((1, True), (2, False), (3, False), min_version=0) == (2, False)
+    assert ask((2, True), "UNAVAILABLE", (1, True), min_version=0) == (2, True)
+    assert ask((1, True), (1, False), exact_version=1) == (1, False)
+    with pytest.raises(grpc.RpcError, match="FAILED_PRECONDITION"):
+        ask((1, True), "FAILED_PRECONDITION", exact_version=1)
 
 
 def test_large_empty_and_concurrent_calls(caller: Caller) -> None:

@@ -1,9 +1,12 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 import os
+import sys
 import threading
 import time
+import traceback
 import types
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -16,7 +19,8 @@ import torch
 
 import sheaf
 from sheaf import RowStatus
-from sheaf._inbox import current_inbox
+from sheaf._inbox import Inbox, current_inbox
+from sheaf.testing import InMemoryClient
 from tests.interfaces.support import DEADLINE_MS, Cluster, paused, running_cluster
 
 ROWS = 1000
@@ -442,3 +446,45 @@ def test_many_patient_lookups_of_a_silent_shard_leave_room_for_others(tmp_path: 
             found = direct.lookup({"t": range(100)}, deadline_ms=DEADLINE_MS, allow_partial=True).found("t")
             assert found.any() != found.all()
             assert asyncio.run(read_behind_many(client, int(found.argmin()), int(found.argmax())))
+
+
+def test_get_does_not_take_a_table_that_is_named_twice_for_absent() -> None:
+    result = InMemoryClient({"t": np.eye(2, dtype=np.float32)}).lookup(
+        sheaf.Jagged(["t", "t"], [0, 1], [1, 1])
+    )
+    with pytest.raises(KeyError, match="more than once"):
+        result.get("t", np.zeros((1, 2)))
+    assert (result.get(1).tolist(), result.get("other", 7)) == ([[0, 1]], 7)
+
+
+def test_a_pooled_vector_that_is_wider_than_any_row_can_be_dequantized() -> None:
+    client = InMemoryClient({"t": np.ones((2, 20_000), np.uint8)})
+    assert client.lookup(sheaf.Pooled(["t"], [0, 1], [2])).dequantized("t").tolist() == [[2] * 20_000]
+
+
+def is_interrupted_in_delivery(step: int) -> bool:
+    """Ctrl-C comes at that call or return in Sheaf's code under Inbox._deliver. Then the loop goes on."""
+    client, steps = InMemoryClient({"t": np.eye(2, dtype=np.float32)}), itertools.count()
+
+    def interrupt(frame: types.FrameType, *_: object) -> None:
+        callers = (each.f_code for each, _ in traceback.walk_stack(frame))
+        is_ours = frame.f_globals["__name__"].startswith("sheaf")
+        if is_ours and Inbox._deliver.__code__ in callers and next(steps) == step:
+            raise KeyboardInterrupt
+
+    with contextlib.closing(asyncio.new_event_loop()) as loop:
+        tasks = [loop.create_task(client.lookup_async({name: [1]})) for name in ("t", "absent", "t")]
+        everything = asyncio.gather(*tasks, return_exceptions=True)
+        sys.setprofile(interrupt)
+        try:
+            loop.run_until_complete(everything)
+        except KeyboardInterrupt:
+            loop.run_until_complete(asyncio.wait(tasks, timeout=DEADLINE_MS / 1000))
+        finally:
+            sys.setprofile(None)
+    assert [task.exception() is None for task in tasks] == [True, False, True]
+    return next(steps) > step
+
+
+def test_ctrl_c_loses_no_reply_of_a_loop_that_goes_on() -> None:
+    assert len(list(itertools.takewhile(is_interrupted_in_delivery, itertools.count()))) > 10
