@@ -12,6 +12,7 @@
 #include <iterator>
 #include <map>
 #include <memory>
+#include <ranges>
 #include <set>
 #include <span>
 #include <string>
@@ -151,8 +152,10 @@ RecordedSums CheckSums(const Paths& files, const Paths& folders, const std::set<
 }
 
 SourceFiles Survey(const RecordedSums& sums, const std::string& table, const Path& path, const Paths& parts,
-                   bool counted, const std::set<std::string>& skip) {
-  return SurveySource({table, path, path, {parts.begin(), parts.end()}, counted}, sums, skip);
+                   bool counted, const std::set<std::string>& skip, bool is_delta) {
+  return *RunWithoutGil([&] {
+    return SurveySource({table, path, path, {parts.begin(), parts.end()}, counted}, sums, skip, is_delta);
+  });
 }
 
 std::set<Path> SealsOfParts(const RecordedSums& sums, const std::string& table, const Path& path,
@@ -177,9 +180,11 @@ void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths
     }
     SHEAF_TRY(CheckMarkersBeside(path, {parts}, self.watch, sums, skip));
     if (may_have_leftovers) SHEAF_TRY(CheckDeltaHasNoLeftovers({parts}, sums, skip));
-    SHEAF_TRY(CheckNoneWasKept({parts}, sums, skip, self.delta));
+    const auto names = std::views::keys(parts);
+    SHEAF_TRY(self.one_save.AddTable({names.begin(), names.end()}, sums.seals, skip, self.delta));
     return CheckUnmarkedTables({parts}, self.watch, sums, skip);
   });
+  self.watch.AddDigests(sums.digests);
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
 }
 

@@ -80,12 +80,15 @@ class MappedFile:
 
 
 def _open_file_of(mapped: NDArray[Any]) -> int | None:
-    """A new descriptor of the mapped file, whose name may lead elsewhere. Python's mmap keeps it open."""
+    """A new descriptor of the mapped file, whose name may lead elsewhere. Python's mmap keeps it open.
+
+    On Btrfs and overlayfs a map's device is not its file's, and other files have the same inode number.
+    """
     address = mapped.ctypes.data
-    found: dict[bool, int] = {}
+    by_device: dict[int, int] = {}
     with contextlib.suppress(OSError):
-        for line in Path("/proc/self/maps").read_bytes().splitlines():
-            span, _, _, device, inode, *_ = line.split()
+        for line in Path("/proc/self/maps").read_bytes().split(b"\n")[:-1]:
+            span, _, _, device, inode, *place = line.split(maxsplit=5)
             start, end = (int(each, 16) for each in span.split(b"-"))
             if not start <= address < end:
                 continue
@@ -95,9 +98,12 @@ def _open_file_of(mapped: NDArray[Any]) -> int | None:
                     # Its owner may close it at any time, and the number then goes to another file.
                     info = os.fstat(own := os.open(descriptor, os.O_PATH))
                     is_it = info.st_ino == int(inode) and stat.S_ISREG(info.st_mode)
-                    if not is_it or found.setdefault(info.st_dev == device_number, own) != own:
+                    if is_it and info.st_dev != device_number:
+                        is_it = [os.readlink(b"/proc/self/fd/%d" % own)] == place
+                    if not is_it or by_device.setdefault(info.st_dev, own) != own:
                         os.close(own)
-    # On Btrfs and overlayfs the two numbers for the device differ.
-    if len(found) > 1:
-        os.close(found.pop(False))
-    return next(iter(found.values()), None)
+    if len(by_device) == 1:
+        return by_device.popitem()[1]
+    for own in by_device.values():
+        os.close(own)
+    return None

@@ -41,7 +41,7 @@ class RowsByTable:
 
 class Mailbox:
     def fileno(self) -> int: ...
-    def drain(self) -> list[tuple[int, Reply | Exception]]: ...
+    def drain(self, out: list[tuple[int, Reply | Exception]], /) -> None: ...
 
 class Flight:
     @property
@@ -129,7 +129,7 @@ class RecordedSums:
     def seals(self, table: str, path: Path, parts: Sequence[Path], /) -> set[Path]: ...
     # `counted` says that something other than a list of checksums shows that no part is missing.
     def survey(
-        self, table: str, path: Path, parts: Sequence[Path], counted: bool, skip: set[str], /
+        self, table: str, path: Path, parts: Sequence[Path], counted: bool, skip: set[str], is_delta: bool, /
     ) -> SourceFiles: ...
 
 class Input:

@@ -116,7 +116,7 @@ class ParquetFiles:
             check_is_of_all_ranks(folder, skip)
         is_exact = counted or bool(summaries)
         opened.check_markers(folder.path, files, folder.folders, sums, skip, self._delta and not is_exact)
-        self.files = sums.survey(name, folder.path, folder.parts, is_exact or has_total, skip)
+        self.files = sums.survey(name, folder.path, folder.parts, is_exact or has_total, skip, self._delta)
         return sums.records
 
     def _check_by_products(self) -> None:

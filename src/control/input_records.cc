@@ -9,6 +9,7 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kRememberedDeltas = 4;  // Every version's record of every table has them.
 constexpr std::string_view kMayHaveLostFiles =
     ", and nothing shows that none is lost: if that is meant, pass --allow-shrink";
 
@@ -34,6 +35,29 @@ Status CheckList(const TableChange& change, const SourceFiles& files, const Earl
                files.listed ? Cat("that was ", Describe(needed), ", which its new files lack")
                             : "no list has all of its new files",
                ", so their writer may not have finished: if it no longer writes one, pass --skip SHA256SUMS");
+}
+
+// Sending the last one again changes nothing.
+Status CheckIsNoLeftover(const Catalog& catalog, const BeginDraft& request, const DeltaStamp& stamp,
+                         const EarlierTable& served) {
+  const std::vector<DeltaStamp>& sent = served.record.input.deltas;
+  const auto same = std::ranges::find(sent, stamp.files, &DeltaStamp::files);
+  if (request.base || same == sent.end() || same->save == stamp.save || same + 1 == sent.end()) return {};
+  return Error(Code::kConflict, "the delta's files for table ", served.entry.name,
+               " were published with an earlier save, and version ", served.record.changed_in,
+               " has changed the table since, so they may be left over in a reused folder: to apply them "
+               "again, pass --base ",
+               catalog.CurrentNumber(request.model));
+}
+
+std::vector<DeltaStamp> DeltasAfter(std::vector<DeltaStamp> sent, const std::vector<DeltaStamp>& news) {
+  if (sent.empty()) return news;
+  const DeltaStamp last = news.empty() ? DeltaStamp() : news.back();
+  std::erase_if(sent,
+                [&](const DeltaStamp& each) { return each.files == last.files || each == DeltaStamp(); });
+  if (!news.empty() && sent.size() >= kRememberedDeltas) sent.erase(sent.begin());
+  sent.push_back(last);
+  return sent;
 }
 
 // Whether the table must keep all its rows, since it may have lost files.
@@ -86,6 +110,8 @@ Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string
         FindEarlierTable(catalog, request.model, predecessor, change.name);
     if (!change.files || !earlier) continue;
     SHEAF_TRY(CheckList(change, *change.files, *earlier));
+    if (change.files->delta && earlier->where.empty())
+      SHEAF_TRY(CheckIsNoLeftover(catalog, request, *change.files->delta, *earlier));
     if (LosesFiles(request, change, *earlier)) SHEAF_TRY(CheckCount(change, *change.files, *earlier));
   }
   return {};
@@ -100,7 +126,9 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
       draft.terms.fewest_rows[change.name] = earlier->entry.rows;
     // The served table's own record may still change before the commit.
     InputRecord record = earlier && !earlier->where.empty() ? earlier->record.input : InputRecord();
+    record.deltas.clear();
     if (change.files && change.change == ChangeKind::kPatch) {
+      if (change.files->delta) record.deltas = {*change.files->delta};
       record.delta_listed = change.files->listed;
       record.delta_reach = change.files->reach;
     } else if (change.files) {
@@ -116,13 +144,14 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
 
 InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const InputRecord& before) {
   const auto position = static_cast<size_t>(&table - draft.tables.data());
-  if (position >= draft.terms.inputs.size()) return before;
-  const InputRecord& news = draft.terms.inputs[position];
+  const InputRecord news =
+      position < draft.terms.inputs.size() ? draft.terms.inputs[position] : InputRecord();
   return {.files = news.files ? news.files : before.files,
           .whole_listed = news.whole_listed.has_value() ? news.whole_listed : before.whole_listed,
           .delta_listed = news.delta_listed.has_value() ? news.delta_listed : before.delta_listed,
           .whole_reach = news.whole_reach ? news.whole_reach : before.whole_reach,
-          .delta_reach = news.delta_reach ? news.delta_reach : before.delta_reach};
+          .delta_reach = news.delta_reach ? news.delta_reach : before.delta_reach,
+          .deltas = DeltasAfter(before.deltas, news.deltas)};
 }
 
 Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows) {

@@ -23,8 +23,9 @@ struct EarlierTable {
 std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string_view model,
                                              std::string_view predecessor, std::string_view name);
 
-// Refuses files that lack the earlier table's list, and a whole table with both fewer files and fewer rows if
-// nothing shows that none is missing.
+// Refuses files that lack the earlier table's list, a whole table with both fewer files and fewer rows if
+// nothing shows that none is missing, and a delta's files that came with an earlier save and would undo a
+// later change.
 Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor);
 
 // Notes in the draft's terms what its files have, and what its new tables inherit, once the cluster is

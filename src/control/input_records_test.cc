@@ -97,6 +97,30 @@ TEST_F(InputRecordsTest, DeltasAndWholeTablesHaveListsOfTheirOwn) {
   ExpectNeeds(Delta("m", kPlain), "the last delta for table a came with a list");
 }
 
+TEST_F(InputRecordsTest, FilesOfAnEarlierSaveUndoNoLaterChange) {
+  const auto delta = [this](uint64_t files, uint32_t save) {
+    return Delta("m", SourceFiles{.count = 1, .delta = DeltaStamp{files, save}});
+  };
+  const auto is_refused = [this](const BeginDraft& request) {
+    EXPECT_THAT(cluster_.Publish(request), FailsWith(Code::kConflict, "left over")) << request.key;
+  };
+  Publish(Whole("m", kPlain));
+  Publish(delta(1, 1));
+  Publish(delta(1, 2));  // It changes nothing.
+  for (int others = 0; others < 6; ++others) {
+    Publish(others % 2 == 0 ? Whole("m", kPlain) : Delta("m", std::nullopt));
+    is_refused(delta(1, 3));
+  }
+  Publish(delta(1, 2));  // The very save, as when deltas are replayed after a rebuild.
+  for (uint64_t files = 2; files <= 4; ++files) Publish(delta(files, 1));
+  is_refused(delta(1, 3));
+  BeginDraft meant = delta(1, 3);
+  meant.base = last_;
+  Publish(meant);
+  for (uint64_t files = 5; files <= 9; ++files) Publish(delta(files, 1));
+  EXPECT_EQ(cluster_.Saved().Current("m")->tables[0].input.deltas.size(), 4);
+}
+
 TEST_F(InputRecordsTest, ADiffCountsAsAWholeTable) {
   Publish(Whole("m", kFewer));
   BeginDraft diff = Whole("m", kListed);

@@ -14,6 +14,7 @@
 
 #include "base/status.h"
 #include "input/file_watch.h"
+#include "input/one_save.h"
 #include "model/model_name.h"
 #include "model/source_files.h"
 #include "sheaf/table.h"
@@ -66,6 +67,7 @@ struct Input {
   bool is_export = false;  // `sheaf export` wrote some of the arrays, so they are of an earlier moment.
   // The files and folders behind the tables. It is checked again after the last row has been read.
   FileWatch watch;
+  OneSaveCheck one_save;  // For readers that add one table at a time.
   // A sentence for each thing that lay beside the tables and was not read.
   std::vector<std::string> passed_over;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <ranges>
 
 #include "input/checkpoint.h"
 #include "input/not_data.h"
@@ -16,6 +17,8 @@ namespace fs = std::filesystem;
 using Stamps = std::map<fs::path, FileStamp>;
 
 constexpr int64_t kLongestPauseNs = 3'000'000'000;
+// Half of the time between hourly saves.
+constexpr int64_t kLongestPauseInASaveNs = 1'800'000'000'000;
 
 // A copy that keeps the time of the last change is made after that.
 bool KnowsStart(const FileStamp& stamp) {
@@ -76,8 +79,6 @@ const fs::path* FindEarlierFile(const Stamps& files, bool across_partitions = fa
   // Other partitions' times may bridge a pause within one.
   return across_partitions ? FindEarlierFile(files) : nullptr;
 }
-
-std::string NameToSkipTime(const fs::path& file) { return Cat(file.filename(), ":time"); }
 
 std::string NameToSkip(const fs::path& marker) {
   return Cat(marker.filename().string(), DescribesFiles(marker) ? ":time" : "");
@@ -236,6 +237,8 @@ Result<std::set<fs::path>> FindJobsMarkers(const fs::path& path, const std::vect
 
 }  // namespace
 
+std::string NameToSkipTime(const fs::path& file) { return Cat(file.filename(), ":time"); }
+
 Status CheckMarkersAreLast(const std::vector<fs::path>& files, const std::vector<fs::path>& folders,
                            const RecordedSums& sums, const std::set<std::string>& skip) {
   SHEAF_ASSIGN(std::vector<fs::path> markers, FindMarkers(files, folders));
@@ -266,42 +269,23 @@ Status CheckDeltaHasNoLeftovers(const std::vector<Stamps>& tables, const Recorde
                                 const std::set<std::string>& skip) {
   Stamps all;
   for (const Stamps& files : tables) all.insert(files.begin(), files.end());
-  // A slow job pauses between its tables. One that is left from the previous delta was in the previous seal.
-  const Seal* seal = TimesOf(all, sums).seal;
-  const auto is_older = [&](const auto& file) { return seal->files.at(file.first).is_older; };
-  if (seal == nullptr || std::ranges::any_of(all, is_older))
+  // A slow job pauses between its tables. A seal knows better which are of one save (one_save.h).
+  if (TimesOf(all, sums).seal == nullptr)
     return CheckNoneIsEarlier(std::move(all), sums, skip, /*is_delta=*/true);
   for (const Stamps& files : tables) SHEAF_TRY(CheckNoneIsEarlier(files, sums, skip, /*is_delta=*/true));
   return {};
 }
 
-Status CheckNoneWasKept(const std::vector<Stamps>& tables, const RecordedSums& sums,
-                        const std::set<std::string>& skip, bool is_delta) {
-  const auto partition_of = [](const fs::path& file) {
-    return file.parent_path().filename().native().starts_with("rank=") ? fs::path() : PartitionOf(file);
-  };
-  std::set<fs::path> kept;
-  for (const auto& [folder, seal] : sums.seals) {
-    for (const auto& [file, sealed] : seal.files) {
-      if (sealed.kept) kept.insert(file);
+Result<std::optional<int64_t>> LastMarkedNs(const std::set<fs::path>& folders) {
+  std::optional<int64_t> last_ns;
+  for (const fs::path& folder : folders) {
+    SHEAF_ASSIGN(const std::vector<fs::path> markers, MarkersOutsidePath(folder));
+    for (const fs::path& marker : markers | std::views::filter(InputExists)) {
+      SHEAF_ASSIGN(const std::optional<int64_t> marked_ns, StorageOf(marker).ModifiedNs(marker));
+      last_ns = std::max(last_ns, marked_ns);
     }
   }
-  for (const Stamps& files : tables) {
-    std::set<fs::path> rewritten;  // A whole table, or a partition of one, may be frozen.
-    for (const auto& [file, stamp] : files) {
-      if (!kept.contains(file)) rewritten.insert(partition_of(file));
-    }
-    for (const auto& [file, stamp] : files) {
-      if (!kept.contains(file) || MayOutlastSaves(file) || NamesRecord(skip, NameToSkipTime(file))) continue;
-      if (!is_delta && !rewritten.contains(partition_of(file))) continue;
-      return Error(
-          Code::kInvalidArgument, file,
-          " was in the folder's previous seal, and other files were rewritten since, so it may be left "
-          "from an earlier save. If the folder is whole, ",
-          kSealAsIs, ", or give --skip '*:time'");
-    }
-  }
-  return {};
+  return last_ns;
 }
 
 Status CheckDeltaHasNoOldTable(const std::vector<FilesAndSkip>& tables) {

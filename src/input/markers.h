@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
@@ -15,8 +16,8 @@
 
 namespace sheaf {
 
-// Half of the time between hourly saves.
-inline constexpr int64_t kLongestPauseInASaveNs = 1'800'000'000'000;
+// The pattern by which the caller says that a file's time means nothing.
+std::string NameToSkipTime(const std::filesystem::path& file);
 
 // Fails if one of `files` may be of another run than a _SUCCESS or the like in one of `folders` above it, or
 // than the .metadata, _metadata or index among `files`. Sealed files are judged by the times in their seal.
@@ -37,10 +38,8 @@ Status CheckUnmarkedTables(const std::vector<std::map<std::filesystem::path, Fil
 Status CheckDeltaHasNoLeftovers(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
                                 const RecordedSums& sums, const std::set<std::string>& skip);
 
-// Fails if a seal notes a file as kept from the save before, in a delta or beside rewritten files of its
-// table, unless a pattern in `skip` matches its "NAME:time".
-Status CheckNoneWasKept(const std::vector<std::map<std::filesystem::path, FileStamp>>& tables,
-                        const RecordedSums& sums, const std::set<std::string>& skip, bool is_delta);
+// When the newest _SUCCESS or the like in one of `folders` was written. Closed ones are passed over.
+Result<std::optional<int64_t>> LastMarkedNs(const std::set<std::filesystem::path>& folders);
 
 // For Parquet, where each table has its own `skip`. Fails if a whole table was written long before another,
 // unless it skips the "NAME:time" of its last file.

@@ -1,7 +1,9 @@
 // The guards on input in combination, over layouts that are drawn from a seed.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
+#include <ranges>
 
 #include "input/seal.h"
 #include "input/test_files.h"
@@ -136,6 +138,38 @@ TEST_P(RandomSavesTest, SealingHidesNothingThatShowsABrokenSave) {
   const Status unsealed = Read().status();
   EXPECT_EQ(Seal() && Read().ok(), unsealed.ok())
       << name << ": " << unsealed.message() << "; " << Read().status().message();
+}
+
+TEST_P(RandomSavesTest, AReusedFolderIsReadIfAndOnlyIfOneSaveWroteAllItsFiles) {
+  for (const std::string& name : Files()) {
+    const std::string file = fs::path(name).filename();
+    if (file.starts_with("ids") || file == "deleted.npy") rows_.push_back(name);
+  }
+  // For each file, the saves that wrote the bytes that it has now, or came between two that did.
+  std::vector<std::pair<int, int>> saves(rows_.size());
+  auto moment = fs::last_write_time(Path(rows_[0]));
+  ASSERT_TRUE(Seal());
+  for (int save = 1; save < 8; ++save) {
+    moment += std::chrono::milliseconds(10);
+    const bool is_whole = Draw(3) == 0;
+    for (size_t i = 0; i < rows_.size(); ++i) {
+      if (!is_whole && Draw(2) == 0) continue;
+      std::string bytes = *ReadFile(Path(rows_[i]));
+      const bool changes = Draw(4) != 0;
+      if (changes) ++bytes.back();  // Of a row or an ID.
+      out_.Put(rows_[i], bytes);
+      fs::last_write_time(Path(rows_[i]), moment);
+      saves[i] = {changes ? save : saves[i].first, save};
+    }
+    if (Draw(2) == 0)
+      out_.Put("dense.safetensors", Safetensors({{"head.weight", "U8", "2,2", Cat(1000 + save)}}));
+    for (uint32_t seals = 1 + Draw(2); seals > 0; --seals) ASSERT_TRUE(Seal());
+    const bool is_one_save =
+        std::ranges::max(saves | std::views::keys) <= std::ranges::min(saves | std::views::values);
+    const Status read = Read().status();
+    ASSERT_EQ(read.ok(), is_one_save) << "save " << save << ": " << read.message();
+    ASSERT_TRUE(read.ok() || read.message().find("previous seal") != std::string::npos) << read.message();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomSavesTest, ::testing::Range(0U, 60U));

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <limits>
 #include <set>
 #include <vector>
 
@@ -14,7 +16,6 @@
 #include "input/checkpoint.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
-#include "input/markers.h"
 #include "input/not_data.h"
 #include "input/seal_check.h"
 
@@ -49,7 +50,9 @@ class Sealer {
     SHEAF_TRY(ForEachFile(folders, interrupted, [&](size_t i, const GoOn&) { return SyncPath(folders[i]); }));
     SHEAF_TRY(watch_.Check());
 
+    list_.save = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
     for (size_t i = 0; i < files_.size(); ++i) list_.files[files_[i].lexically_relative(top_)] = sealed[i];
+    DateFiles();
     if (!as_is_) SHEAF_TRY(CompareWithEarlierList());
     SHEAF_TRY(WriteSums(top_, list_));
     return Sealed{.files = list_.files.size(), .bytes = bytes};
@@ -64,10 +67,8 @@ class Sealer {
 
   static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
 
-  bool HasDataBelow(const fs::path& folder) const {
-    const std::string prefix = top_ / folder / "";
-    return std::ranges::any_of(watch_.files(),
-                               [&](const fs::path& file) { return file.native().starts_with(prefix); });
+  void DateFiles() {
+    for (auto& [name, file] : list_.files) file.changed_in = file.written_in = list_.save;
   }
 
   // The list that is about to be replaced is the only evidence of what this save did not write.
@@ -75,45 +76,49 @@ class Sealer {
     const Result<SumsFile> earlier = ReadSumsFile(top_);
     const Result<int64_t> listed_ns = StorageOf(top_).ModifiedNs(top_ / kSumsFile);
     if (!earlier.ok() || !listed_ns.ok()) return {};
-    std::optional<int64_t> first_news_ns;
-    bool is_next_save = false;  // Rewriting only what was kept completes the same one.
-    for (const fs::path& file : watch_.files()) {
-      const auto before = earlier->files.find(file.lexically_relative(top_));
-      const bool is_new = before == earlier->files.end();
-      const bool differs = !is_new && before->second.digest != list_.files.at(before->first).digest;
-      const int64_t written_ns = ModifiedNs(list_.files.at(file.lexically_relative(top_)));
-      if (is_new || differs) first_news_ns = std::min(first_news_ns.value_or(written_ns), written_ns);
-      is_next_save |= differs && !before->second.kept;
+    SHEAF_TRY(CheckHasNotOnlyLost(*earlier));
+    if (!earlier->is_seal || earlier->files.size() < earlier->counted) return {};
+    list_.save = std::max(list_.save, earlier->save + 1);  // Clocks differ, and go back.
+    DateFiles();
+    for (auto& [name, file] : list_.files) {
+      const auto found = earlier->files.find(name);
+      if (found == earlier->files.end() || found->second.digest != file.digest) continue;
+      const SealedFile& before = found->second;
+      file.changed_in = before.changed_in;
+      if (before.times ? ModifiedNs(file) == ModifiedNs(before) : ModifiedNs(file) <= *listed_ns)
+        file.written_in = before.written_in;
     }
-    // Long after the seal, any new file or renewed marker is of the next save.
-    const int64_t long_after_ns = *listed_ns + kLongestPauseInASaveNs;
-    is_next_save |= first_news_ns > long_after_ns || std::ranges::any_of(list_.files, [&](const auto& file) {
-                      return SaysFinished(file.first) && earlier->files.contains(file.first) &&
-                             ModifiedNs(file.second) > long_after_ns;
-                    });
-    // A job that writes its marker after its seal has yet to renew it.
-    std::erase_if(list_.files, [&](const auto& file) {
-      const auto before = earlier->files.find(file.first);
-      const int64_t marked_ns = ModifiedNs(file.second);
-      return earlier->is_seal && SaysFinished(file.first) &&
-             HasDataBelow(fs::path(file.first).parent_path()) &&
-             (!first_news_ns || marked_ns < *first_news_ns) &&
-             (before == earlier->files.end() || ModifiedNs(before->second) != marked_ns);
-    });
-    for (const auto& [name, before] : earlier->files) {
-      if (const auto now = list_.files.find(name); now != list_.files.end()) {
-        const int64_t modified_ns = ModifiedNs(now->second);
-        const bool is_untouched =
-            before.times ? modified_ns == before.times->modified_ns : modified_ns <= *listed_ns;
-        if (!is_untouched || now->second.digest != before.digest) continue;
-        now->second.is_older = first_news_ns.has_value() || before.is_older;
-        now->second.kept = is_next_save || before.kept;
-      } else if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {});
-                 !lost.ok() && !first_news_ns) {
+    LeaveLateMarkersUndated(*earlier, *listed_ns);
+    return {};
+  }
+
+  Status CheckHasNotOnlyLost(const SumsFile& earlier) const {
+    for (const fs::path& file : watch_.files()) {
+      const auto before = earlier.files.find(file.lexically_relative(top_));
+      if (before == earlier.files.end() || before->second.digest != list_.files.at(before->first).digest)
+        return {};
+    }
+    for (const auto& [name, before] : earlier.files) {
+      if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {}); !lost.ok())
         return Error(lost.code(), lost.message(), ". If it was removed on purpose, seal with --as-is");
-      }
     }
     return {};
+  }
+
+  // A marker that came between the earlier seal and this save's files is that of a job which marks after it
+  // seals. It has yet to be renewed, so a publish must go by the time that it has then.
+  void LeaveLateMarkersUndated(const SumsFile& earlier, int64_t listed_ns) {
+    int64_t begun_ns = std::numeric_limits<int64_t>::max();
+    for (const fs::path& path : watch_.files()) {
+      const SealedFile& file = list_.files.at(path.lexically_relative(top_));
+      if (file.written_in == list_.save) begun_ns = std::min(begun_ns, ModifiedNs(file));
+    }
+    for (auto& [name, file] : list_.files) {
+      if (!SaysFinished(name)) continue;
+      if (file.written_in == list_.save ? listed_ns <= ModifiedNs(file) && ModifiedNs(file) < begun_ns
+                                        : !earlier.files.at(name).times)
+        file.times.reset();
+    }
   }
 
   Status AddFolder(const fs::path& folder) {

@@ -22,8 +22,8 @@ struct Sealed {
 // is unfinished, open for writing or changing. A log that is still open is left out, as are tools' folders.
 //
 // A seal hides nothing that would have stopped a publish. So it also fails for a file with holes, or if the
-// folder has only lost files since its earlier list, and it records the files' times for a publish to judge.
-// With `as_is` the caller vouches for all that.
+// folder has only lost files since its earlier list, and it records the files' times, and which
+// save wrote each (one_save.h), for a publish to judge. With `as_is` the caller vouches for all that.
 Result<Sealed> SealFolder(const std::filesystem::path& folder, const std::function<bool()>& interrupted = {},
                           bool as_is = false);
 

@@ -41,7 +41,7 @@ class NameChecker {
         return Error(
             Code::kInvalidArgument, sealed / kSumsFile, " does not list ", file,
             ", so that came after the seal, and may be unfinished or of another save. If it belongs, "
-            "seal the folder again, or give ",
+            "seal the folder again, with --as-is if it joins a sealed table or delta, or give ",
             SkipFlag(NameToSkipRest(kSumsFile)));
       }
     }
@@ -49,14 +49,17 @@ class NameChecker {
   }
 
  private:
-  // A list that cannot be read may be a seal.
-  bool LoadSeal(const fs::path& real) {
+  // A list that cannot be read may be a seal. An export's is as exact, but is checked as a plain list.
+  bool LoadList(const fs::path& real) {
     const fs::path list = real / kSumsFile;
     if (IsInS3(real) ? !found_.contains(list) : !InputExists(list) || !InputIsFile(list)) return false;
     Result<SumsFile> read = ReadSumsFile(real);
-    if (read.ok() && !read->is_seal) return false;
+    if (!read.ok() || read->is_seal) {
+      result_.seen.insert(real);
+    } else if (!read->is_export) {
+      return false;
+    }
     lists_.emplace(real, std::move(read));
-    result_.seen.insert(real);
     return true;
   }
 
@@ -67,7 +70,7 @@ class NameChecker {
     const fs::path real = RealPath(entry);
     const fs::path parent = entry.parent_path();
     Names names = real == entry ? Names() : NamesOf(real);
-    if (real == entry && LoadSeal(real)) names[real] = "";
+    if (real == entry && LoadList(real)) names[real] = "";
     if (parent != entry && IsInS3(parent) == IsInS3(entry))
       names.merge(Below(NamesOf(parent), entry.filename()));
     return names_[entry] = std::move(names);
@@ -89,10 +92,12 @@ class NameChecker {
     const Names& all = NamesOf(entry);
     const bool is_known = std::ranges::any_of(all, knows);
     for (const auto& each : all) {
-      if ((is_known && !knows(each)) || !names.insert(each).second) continue;
+      if (!result_.seen.contains(each.first) || (is_known && !knows(each)) || !names.insert(each).second)
+        continue;
       const auto& [sealed, name] = each;
       Status checked = CheckIsWhole(sealed);
       if (checked.ok() && knows(each)) {
+        result_.binding[sealed].save = lists_.at(sealed)->save;
         result_.binding[sealed].tops[entry] = !name.empty();
         checked = is_folder ? Bind(sealed, name, entry, /*at_any_depth=*/true)
                             : BindFile(sealed, name, entry, /*is_alone=*/parent == inside_.end());

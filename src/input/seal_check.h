@@ -15,6 +15,7 @@ namespace sheaf {
 
 // What one seal says of the input. Paths are the caller's, as NormalPath gives them.
 struct Seal {
+  int64_t save = 0;                                   // As in SumsFile.
   std::map<std::filesystem::path, SealedFile> files;  // Whether or not they are read.
   // The outermost files and folders of the input that it covers, and whether it lies above each, and not in
   // it.
@@ -29,8 +30,9 @@ struct Seals {
 // `files` are those that will be read, and `folders` those that are part of the input. Fails if a seal is cut
 // short, lacks one of `files`, or has a file that the input has lost. It compares no checksums.
 //
-// A seal above the input that knows nothing of it counts too, unless a nearer one covers the input. In S3,
-// only the lists in `found` are read, since looking further would list every prefix up to the bucket.
+// A seal above the input that knows nothing of it counts too, unless a nearer one or an export's list covers
+// the input. In S3, only the lists in `found` are read, since looking further would list every prefix up to
+// the bucket.
 Result<Seals> CheckSealedNames(const std::vector<std::filesystem::path>& files,
                                const std::vector<std::filesystem::path>& folders,
                                const std::set<std::filesystem::path>& found,

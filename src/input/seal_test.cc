@@ -174,7 +174,6 @@ TEST_F(SealTest, KeepsWhatTheTimesShowedThroughACopy) {
   ASSERT_EQ(Seal(), "");
   LoseTimes();
   EXPECT_THAT(Scan(), HasSubstr("long before other files"));
-  fs::remove(Path("SHA256SUMS"));
   out_.Put("_SUCCESS", "");
   MakeOld("_SUCCESS");
   ASSERT_EQ(Seal(), "");
@@ -200,7 +199,11 @@ TEST_F(SealTest, ShowsWhatAReusedFolderKeptFromItsLastSave) {
     ASSERT_EQ(Seal(), "");
     EXPECT_THAT(Scan(), HasSubstr("vectors-1.npy was in the folder's previous seal"));
   }
+  // The ranks fail in turn.
   out_.Put("c/vectors-1.npy", PairsNpy("gh"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("vectors-0.npy was in the folder's previous seal"));
+  out_.Put("c/vectors-0.npy", PairsNpy("ij")).Put("c/vectors-1.npy", PairsNpy("kl"));
   ASSERT_EQ(Seal(), "");
   EXPECT_EQ(Scan(), "");  // The tables a and b are frozen, which a delta's cannot be.
   EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("a/vectors.npy was in the folder's previous seal"));
@@ -213,21 +216,34 @@ TEST_F(SealTest, ExcusesNoPauseAfterATableOfThePreviousSeal) {
   out_.Put("c/vectors.npy", PairsNpy("ef"));
   for (int again = 0; again < 2; ++again) {
     ASSERT_EQ(Seal(), "");
-    EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("a/vectors.npy was written long before"));
+    EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("a/vectors.npy was in the folder's previous seal"));
   }
 }
 
-TEST_F(SealTest, AnythingThatIsWrittenLongAfterItBeginsAnotherSave) {
-  for (const char* later : {"_SUCCESS", "c/vectors.npy"}) {
-    fs::remove(Path("SHA256SUMS"));
-    out_.Put("_SUCCESS", "");
+TEST_F(SealTest, APartWithANewNameIsOfAnotherSaveHoweverSoonItComes) {
+  out_.Put("c/vectors-0.npy", PairsNpy("ab"));
+  ASSERT_EQ(Seal(), "");
+  out_.Put("c/vectors-1.npy", PairsNpy("cd"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("vectors-0.npy was in the folder's previous seal"));
+  EXPECT_EQ(Scan("", {.skip = {"*:time"}}), "");
+  ASSERT_EQ(SealAsIs(), "");
+  EXPECT_EQ(Scan(), "");
+}
+
+TEST_F(SealTest, OnlyWhatIsPublishedTogetherMustBeOfOneSave) {
+  for (const char* dense : {"ef", "gh"}) {
+    out_.Put("dense/vectors.npy", PairsNpy(dense));
     ASSERT_EQ(Seal(), "");
-    MakeOld("SHA256SUMS");
-    out_.Put(later, PairsNpy("ef")).Put("_SUCCESS", "");
-    ASSERT_EQ(Seal(), "");
-    EXPECT_THAT(Scan("", {.delta = true}), HasSubstr("previous seal")) << later;
-    EXPECT_EQ(Scan(), "");
+    EXPECT_EQ(Scan("", {.delta = true, .only = {"a", "b"}}), "");
   }
+}
+
+TEST_F(SealTest, ALoneFileDoesNotSayHowMuchItsSealSpeaksFor) {
+  ASSERT_EQ(Seal("a"), "");
+  const SourceFiles files = *ScanVersionFolder(Path("a/vectors.npy"), {.only = {"a"}})->tables[0].files;
+  EXPECT_TRUE(files.listed);
+  EXPECT_EQ(files.reach, std::nullopt);
 }
 
 TEST_F(SealTest, DoesNotReplaceAListThatShowsALoss) {

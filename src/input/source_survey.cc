@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "input/markers.h"
 #include "input/not_data.h"
 #include "input/seal.h"
 #include "input/storage.h"
@@ -40,6 +42,36 @@ ListReach ReachOf(const Seal& seal, const TableSource& table) {
   return ListReach::kParts;
 }
 
+// It is the same in any copy. There is none if the sealer vouched for the files.
+std::optional<DeltaStamp> StampOfSealed(const TableSource& table, const Seal& seal) {
+  DeltaStamp stamp{.save = static_cast<uint32_t>(Mix(seal.save))};
+  for (const fs::path& path : table.files) {
+    const SealedFile& file = seal.files.at(NormalPath(path));
+    if (!file.times) return std::nullopt;
+    stamp.files += Checksum(file.digest, file.times->modified_ns);
+  }
+  return stamp;
+}
+
+Result<std::optional<DeltaStamp>> StampOfDelta(const TableSource& table, const RecordedSums& sums) {
+  for (const auto& [folder, seal] : sums.seals) {  // The outermost comes first.
+    if (HasAll(seal.files, table.files)) return StampOfSealed(table, seal);
+  }
+  const fs::path home = NormalPath(table.home);
+  std::set<fs::path> folders;
+  if (!InputIsFile(home)) folders.insert(home);
+  if (table.has_own_folder || folders.empty()) folders.insert(home.parent_path());
+  SHEAF_ASSIGN(const std::optional<int64_t> marked_ns, LastMarkedNs(folders));
+  if (!marked_ns) return std::optional<DeltaStamp>();
+  DeltaStamp stamp{.save = static_cast<uint32_t>(Mix(*marked_ns))};
+  for (const fs::path& path : table.files) {
+    SHEAF_ASSIGN(const auto opened, OpenInputFile(path));
+    const FileStamp& file = opened->stamp();
+    stamp.files += Checksum(Cat(file.identity, " ", file.bytes, " ", file.modified_ns, " ", file.changed_ns));
+  }
+  return std::optional(stamp);
+}
+
 }  // namespace
 
 std::set<fs::path> SealsOf(const TableSource& table, const RecordedSums& sums) {
@@ -50,8 +82,8 @@ std::set<fs::path> SealsOf(const TableSource& table, const RecordedSums& sums) {
   return folders;
 }
 
-SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
-                         const std::set<std::string>& skip) {
+Result<SourceFiles> SurveySource(const TableSource& table, const RecordedSums& sums,
+                                 const std::set<std::string>& skip, bool is_delta) {
   std::set<fs::path> unlisted;
   for (const fs::path& file : table.files) unlisted.insert(NormalPath(file));
   SourceFiles survey{.count = static_cast<uint32_t>(unlisted.size()),
@@ -71,7 +103,11 @@ SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
     reach = std::max(reach, ReachOf(seal, table));
   }
   survey.listed = unlisted.empty() && (!table.files.empty() || reach != ListReach::kParts);
-  survey.reach = reach;
+  // A lone file does not show whether its sealed folder is its table's or the save's.
+  if (reach < ListReach::kTablesSeal || !InputIsFile(table.path)) survey.reach = reach;
+  if (is_delta && !table.files.empty()) {
+    SHEAF_ASSIGN(survey.delta, StampOfDelta(table, sums));
+  }
   return survey;
 }
 

@@ -22,7 +22,7 @@ struct TableSource {
 // The sealed folders that each show that the whole table was finished.
 std::set<std::filesystem::path> SealsOf(const TableSource& table, const RecordedSums& sums);
 
-SourceFiles SurveySource(const TableSource& table, const RecordedSums& sums,
-                         const std::set<std::string>& skip);
+Result<SourceFiles> SurveySource(const TableSource& table, const RecordedSums& sums,
+                                 const std::set<std::string>& skip, bool is_delta);
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <tuple>
 
 #include "input/export_format.h"
 
@@ -10,10 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kSave = "# Sheaf save: ";
 // Each is followed by a name. Times come before it: modified, created and changed, in nanoseconds.
 constexpr std::string_view kTimes = "# Sheaf times: ";
+// For a file that is no news in this save, `changed_in` and `written_in`.
 constexpr std::string_view kKept = "# Sheaf kept: ";
-constexpr std::string_view kOlder = "# Sheaf older: ";
 constexpr std::string_view kEmptyFolder = "# Sheaf empty folder: ";
 
 std::string NameIn(const std::string& comment) {
@@ -49,20 +51,23 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
   SHEAF_ASSIGN(std::string text, ReadInputText(folder / kSumsFile, kMaxListBytes));
   std::ranges::replace(text, '\r', '\n');
   const bool has_count = text.find(kSumsCount) != std::string::npos || kSumsCount.starts_with(text);
-  SumsFile list{.is_seal = has_count && !text.starts_with(kExportSumsTitle)};
-  std::map<std::string, SealedFile> noted;
+  const bool is_export = text.starts_with(kExportSumsTitle);
+  SumsFile list{.is_seal = has_count && !is_export, .is_export = is_export};
+  std::map<std::string, std::optional<FileStamp>> noted;
+  std::map<std::string, std::pair<int64_t, int64_t>> kept;
   std::istringstream lines(text);
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with(kSumsCount)) {
       std::istringstream(line.substr(kSumsCount.size())) >> list.counted;
     } else if (line.starts_with(kTimes)) {
-      FileStamp& times = noted[NameIn(line)].times.emplace();
+      FileStamp& times = noted[NameIn(line)].emplace();
       std::istringstream(line.substr(kTimes.size())) >> times.modified_ns >> times.created_ns >>
           times.changed_ns;
+    } else if (line.starts_with(kSave)) {
+      std::istringstream(line.substr(kSave.size())) >> list.save;
     } else if (line.starts_with(kKept)) {
-      noted[NameIn(line)].kept = true;
-    } else if (line.starts_with(kOlder)) {
-      noted[NameIn(line)].is_older = true;
+      auto& [changed_in, written_in] = kept[NameIn(line)];
+      std::istringstream(line.substr(kKept.size())) >> changed_in >> written_in;
     } else if (line.starts_with(kEmptyFolder)) {
       list.empty_folders.insert(NameIn(line));
     } else if (const auto entry = line.starts_with('#') ? std::nullopt : ParseSumsLine(line)) {
@@ -73,9 +78,8 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
     }
   }
   for (auto& [name, file] : list.files) {
-    file.times = noted[name].times;
-    file.kept = noted[name].kept;
-    file.is_older = noted[name].is_older;
+    file.times = noted[name];
+    std::tie(file.changed_in, file.written_in) = kept.try_emplace(name, list.save, list.save).first->second;
   }
   return list;
 }
@@ -83,13 +87,14 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
 // The comments come first, so that a cut which loses one also loses files that are counted.
 std::string SumsText(const SumsFile& list, std::string_view title) {
   std::string text = Cat(title, kSumsCount, list.files.size(), "\n");
+  if (list.save != 0) text += Cat(kSave, list.save, "\n");
   for (const std::string& name : list.empty_folders) text += Cat(kEmptyFolder, "./", name, "\n");
   for (const auto& [name, file] : list.files) {
     if (const std::optional<FileStamp>& times = file.times)
       text +=
           Cat(kTimes, times->modified_ns, " ", times->created_ns, " ", times->changed_ns, " ./", name, "\n");
-    if (file.is_older) text += Cat(kOlder, "./", name, "\n");
-    if (file.kept) text += Cat(kKept, "./", name, "\n");
+    if (file.changed_in != list.save)
+      text += Cat(kKept, file.changed_in, " ", file.written_in, " ./", name, "\n");
   }
   for (const auto& [name, file] : list.files) text += Cat(file.digest, "  ./", name, "\n");
   return text;

@@ -39,13 +39,17 @@ struct SealedFile {
   std::string digest;
   // Its times when it was sealed, which no copy can change. None if the sealer vouched for them.
   std::optional<FileStamp> times;
-  bool is_older = false;  // The folder's previous seal had it too, and other files were added or rewritten.
-  bool kept = false;      // The folder's previous seal had it too, and other files were rewritten since.
+  // Each seal of a folder ends a save, and is known by its time. These name the save that gave the file these
+  // bytes, and the last one that wrote them.
+  int64_t changed_in = 0;
+  int64_t written_in = 0;
 };
 
 // Names are relative to the list's folder.
 struct SumsFile {
   bool is_seal = false;
+  bool is_export = false;
+  int64_t save = 0;    // When it was sealed, in nanoseconds. 0 if it does not say.
   size_t counted = 0;  // How many files it says that it has. 0 if it does not say.
   std::map<std::string, SealedFile> files;
   std::set<std::string> empty_folders;

@@ -556,6 +556,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   SHEAF_ASSIGN(const RecordedSums sums,
                CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip, interrupted));
   bystanders.MarkUsed(sums.records);
+  input.watch.AddDigests(sums.digests);
   input.passed_over = sums.notices;
   input.is_export |= sums.of_export;
   // Otherwise the names are known to be tables'.
@@ -569,12 +570,17 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   // A rank sends its part before its job renews the marker.
   if (extent == Extent::kWhole) SHEAF_TRY(CheckMarkersBeside(path, tables, input.watch, sums, options.skip));
   if (options.delta) SHEAF_TRY(CheckDeltaHasNoLeftovers(tables, sums, options.skip));
-  SHEAF_TRY(CheckNoneWasKept(tables, sums, options.skip, options.delta));
+  for (const auto& [name, table] : found) {
+    SHEAF_TRY(input.one_save.AddTable(SourceOf(path, table, options.skip).files, sums.seals, options.skip,
+                                      options.delta));
+  }
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   for (InputTable& table : input.tables) {
-    if (const FoundTable& own = found.at(table.name); !IsExported(own, sums))
-      table.files = SurveySource(SourceOf(path, own, options.skip), sums, options.skip);
+    const FoundTable& own = found.at(table.name);
+    if (IsExported(own, sums)) continue;
+    SHEAF_ASSIGN(table.files,
+                 SurveySource(SourceOf(path, own, options.skip), sums, options.skip, options.delta));
   }
   return input;
 }

@@ -15,13 +15,23 @@ enum class ListReach : uint8_t {
   kSavesSeal = 3,   // so is a folder that could hold other tables
 };
 
+// Hashes that tell a delta's table which a reused folder has kept from one that is sent again on purpose.
+struct DeltaStamp {
+  uint64_t files = 0;  // the same until one of them is written again
+  uint32_t save = 0;   // the same until its folder is sealed or marked again
+  SHEAF_FIELDS(files, save)
+
+  bool operator==(const DeltaStamp&) const = default;
+};
+
 struct SourceFiles {
   uint32_t count = 0;
   bool listed = false;          // each is in a list of checksums
   bool allow_unlisted = false;  // the caller said to do without that
   bool complete = false;        // a list, an index, a total or a count of rows shows that none is missing
   std::optional<ListReach> reach;
-  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach)
+  std::optional<DeltaStamp> delta;  // if it has a seal or a marker
+  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach, delta)
 };
 
 }  // namespace sheaf

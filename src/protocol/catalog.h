@@ -75,7 +75,9 @@ struct InputRecord {
   std::optional<bool> delta_listed;
   std::optional<ListReach> whole_reach;
   std::optional<ListReach> delta_reach;
-  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach)
+  // Its last few, oldest first. An empty one at the end stands for any other publishes since.
+  std::vector<DeltaStamp> deltas;
+  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach, deltas)
 
   bool operator==(const InputRecord&) const = default;
 };

@@ -56,25 +56,40 @@ def test_a_whole_tables_left_over_part_is_refused(unstarted: Cluster, tmp_path: 
     must_hold(reply.code != "ok", "served the part of a rank that the last job did not have")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="only the change time could show a write")
-def test_a_new_mode_fails_no_upload_where_writes_can_go_unseen(unstarted: Cluster, tmp_path: Path) -> None:
+def error_on_ramfs(cluster: Cluster, tmp_path: Path, *steps: str) -> str:
     (folder := tmp_path / "in").mkdir()
     if subprocess.run([*ON_RAMFS, folder, "true"], check=False).returncode != 0:
         pytest.skip("NEEDS ROOT, or a machine that lets users make namespaces")
-    unstarted.up("--shards", 1, "--routers", 0)
-    program = [sys.executable, "-m", "tests.bugs.test_input_without_evidence", unstarted.path, folder]
+    cluster.up("--shards", 1, "--routers", 0)
+    program = [sys.executable, "-m", "tests.bugs.test_input_without_evidence", cluster.path, folder, *steps]
     error = run(*ON_RAMFS, folder, *program)
     assert not error or "changed while" in error, error
+    return error
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="only the change time could show a write")
+def test_a_new_mode_fails_no_upload_where_writes_can_go_unseen(unstarted: Cluster, tmp_path: Path) -> None:
+    error = error_on_ramfs(unstarted, tmp_path)
     must_hold(not error, error)
 
 
-def publish_during_chmod(cluster: Path, folder: Path) -> None:
+@pytest.mark.parametrize("step", ["none", "write"])
+def test_a_seal_tells_a_new_mode_from_a_write_there(unstarted: Cluster, tmp_path: Path, step: str) -> None:
+    assert bool(error_on_ramfs(unstarted, tmp_path, "seal", step)) == (step == "write")
+
+
+def publish_during_chmod(cluster: Path, folder: Path, steps: list[str]) -> None:
     (folder / "t").mkdir()
     np.save(file := folder / "t" / "vectors.npy", np.ones((10, 4), np.float32))
-    saved_at = file.stat().st_ctime_ns
+    if "seal" in steps:
+        sheaf.seal(folder)
+    saved = file.stat()
 
     def change_mode(*_: object) -> None:
-        while file.stat().st_ctime_ns == saved_at:
+        while file.stat().st_ctime_ns == saved.st_ctime_ns:
+            if "write" in steps:
+                np.save(file, np.zeros((10, 4), np.float32))
+                os.utime(file, ns=(saved.st_atime_ns, saved.st_mtime_ns))
             file.chmod(0o640)
 
     try:
@@ -84,4 +99,4 @@ def publish_during_chmod(cluster: Path, folder: Path) -> None:
 
 
 if __name__ == "__main__":
-    publish_during_chmod(*map(Path, sys.argv[1:]))
+    publish_during_chmod(Path(sys.argv[1]), Path(sys.argv[2]), sys.argv[3:])

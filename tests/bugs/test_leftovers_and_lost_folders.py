@@ -150,7 +150,6 @@ def test_a_rank_that_begins_only_after_its_jobs_cancel_cannot_fill_the_rerun(sha
         must_hold(not rerun.commit(), "the cancelled job's row was published")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a next save that wrote no delta")
 def test_a_delta_may_be_sealed_again_after_another_file_was_rewritten(
     shared: Cluster, tmp_path: Path
 ) -> None:
@@ -163,7 +162,6 @@ def test_a_delta_may_be_sealed_again_after_another_file_was_rewritten(
     must_hold(not refused, "its own files were taken for leftovers")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it came after the seal above it")
 def test_an_export_below_an_older_seal_is_restored(shared: Cluster, tmp_path: Path) -> None:
     save(tmp_path / "tables/user", new_rows([1]))
     sheaf.seal(tmp_path)

@@ -3,6 +3,7 @@
 Each loss here leaves a folder that looks sound by itself.
 """
 
+import contextlib
 import fcntl
 import itertools
 import json
@@ -10,6 +11,7 @@ import os
 import shutil
 import string
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -288,6 +290,19 @@ def test_a_copy_of_two_checkpoints(models: Models, tmp_path: Path) -> None:
     for file in sorted({*saved.iterdir()} - {saved / "SHA256SUMS"}, reverse=True):
         shutil.copyfile(file, copy / file.name)
     models.relatives_refuse(models.files, copy, NEEDS_LIST, **options)
+
+
+def test_a_sealed_checkpoints_pieces_must_be_of_one_save(models: Models, tmp_path: Path) -> None:
+    options: dict[str, Any] = {"tables": ["t=keyed"], "skip": UNREAD}
+    saved = unpack(tmp_path) / "distributed"
+    late = saved / "__0_0.distcp"
+    whole = late.read_bytes()
+    late.write_bytes(whole[::-1])
+    sealed(saved)
+    late.write_bytes(whole)
+    (saved / ".metadata").touch()
+    with pytest.raises(sheaf.InvalidArgumentError, match="distcp was in the folder's previous seal"):
+        models.files(sealed(saved), **options)
 
 
 @pytest.mark.parametrize(("stem", "lost"), [("model-", 0), ("emb-", 1), ("model-rank", 2)])
@@ -597,10 +612,63 @@ def test_a_map_is_not_read_through_a_descriptor_that_was_reused(models: Models, 
     sheaf.verify(models.cluster, {"t": (ids(0), vectors(1))}, model=models.old)
 
 
+# The first files of two new file systems have one inode number.
+ON_OVERLAY = """
+set -e
+mkdir old new both
+for layer in old new; do mount -t tmpfs none $layer; cp $layer.npy $layer; done
+mount -t overlay -o lowerdir=old:new,xino=off none both
+"$@"
+"""
+PUBLISH_BESIDE_NAMESAKE = """
+import sys, numpy as np, sheaf
+maps = [np.load(f"both/{name}.npy", mmap_mode="r") for name in ("old", "new")]
+sheaf.publish(sys.argv[1], {"t": maps[1]}, model=sys.argv[2])
+"""
+
+
+def test_a_map_is_not_read_from_another_file_with_its_inode_number(models: Models, tmp_path: Path) -> None:
+    for folder in (probe := tmp_path / "probe"), tmp_path:
+        folder.mkdir(exist_ok=True)
+        for name, value in ("old", 1), ("new", 2):
+            np.save(folder / name, vectors(value))
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", ON_OVERLAY, "sh"]
+    if subprocess.run([*mounted, "true"], cwd=probe, check=False).returncode != 0:
+        pytest.skip("NEEDS ROOT, or a machine that lets users make namespaces")
+    run(
+        *mounted,
+        sys.executable,
+        "-c",
+        PUBLISH_BESIDE_NAMESAKE,
+        models.cluster.folder,
+        models.old,
+        cwd=tmp_path,
+    )
+    sheaf.verify(models.cluster, {"t": vectors(2)}, model=models.old)
+
+
 def test_a_job_may_write_its_marker_after_its_seal(models: Models, tmp_path: Path) -> None:
     finished(sealed(write(tmp_path, "t")))
-    os.utime(tmp_path / "_SUCCESS", (1000, 1000))
-    assert models.files(finished(sealed(sealed(write(tmp_path, "t", first=1)))))
+    for name, time in ("SHA256SUMS", 999), ("_SUCCESS", 1000):
+        os.utime(tmp_path / name, (time, time))
+    with pytest.raises(sheaf.InvalidArgumentError, match="was written after"):
+        models.files(sealed(sealed(write(tmp_path, "t", first=1))))
+    assert models.files(finished(tmp_path))
+
+
+def test_a_tables_sealed_folder_may_follow_its_lone_file(models: Models, tmp_path: Path) -> None:
+    ((folder := write(tmp_path, "t") / "t") / "ids.npy").unlink()
+    for path in sealed(folder) / "vectors.npy", folder, folder / "vectors.npy":
+        assert models.files(path, tables=["t"])
+
+
+def test_a_sealed_parquet_deltas_tables_must_be_of_one_save(models: Models, tmp_path: Path) -> None:
+    tables = {name: sealed(write(tmp_path, f"{name}/part-0.parquet")) / name for name in "ab"}
+    sheaf.publish_parquet(models.cluster, tables, model=models.old)
+    with pytest.raises(
+        sheaf.InvalidArgumentError, match=r"a/part-0\.parquet was in the folder's previous seal"
+    ):
+        sheaf.publish_parquet(models.cluster, tables, model=models.old, delta=True)
 
 
 def test_a_table_that_was_named_after_its_tensor_is_not_left_stale(models: Models, tmp_path: Path) -> None:
@@ -615,3 +683,50 @@ def test_a_step_in_a_files_name_makes_no_table(models: Models, tmp_path: Path) -
     with pytest.raises(sheaf.InvalidArgumentError, match="could be the table"):
         models.files(tmp_path)
     assert models.files(tmp_path, tables=["t=weight"])
+
+
+@pytest.mark.parametrize("name", ["t", "t/part-0.parquet"])
+@pytest.mark.parametrize("end", [sealed, finished])
+def test_a_delta_that_a_reused_folder_kept_undoes_no_rebuild(
+    models: Models, tmp_path: Path, name: str, end: Callable[[Path], Path]
+) -> None:
+    def send(**options: Any) -> int:
+        if name == "t":
+            return models.files(tmp_path, delta=True, **options)
+        return models.parquet(tmp_path / "t", delta=True, **options)
+
+    def rebuild() -> int:
+        return sheaf.publish(models.cluster, {"t": (ids(0), vectors(7))}, model=models.old)
+
+    def end_a_save() -> None:
+        end(top := tmp_path if name == "t" else tmp_path / "t")
+        for marker in top.glob("_SUCCESS"):  # However coarse the clock.
+            os.utime(marker, (marker.stat().st_mtime + next(seconds),) * 2)
+
+    seconds = itertools.count(1)
+    rebuild()
+    write(tmp_path, name)
+    for _ in range(2):  # A job that is run again after its publish.
+        end_a_save()
+        send()
+    rebuild()
+    send()  # A replay of the very save.
+    version = rebuild()
+    end_a_save()
+    with pytest.raises(sheaf.ConflictError, match=f"left over.*base.*{version}"):
+        send()
+    assert send(base=version)
+
+
+@pytest.mark.parametrize("key", ["rank", "shard", "bucket", "day"])
+def test_only_a_partition_that_is_no_writers_may_stay_frozen(
+    models: Models, tmp_path: Path, key: str
+) -> None:
+    models.parquet(sealed(write(tmp_path, f"{key}=0/a.parquet", f"{key}=1/a.parquet")))
+    sealed(write(tmp_path, f"{key}=0/a.parquet", first=5))
+    with (
+        contextlib.nullcontext()
+        if key == "day"
+        else pytest.raises(sheaf.InvalidArgumentError, match="previous seal")
+    ):
+        models.parquet(tmp_path)
