@@ -1,9 +1,11 @@
-# Among survivors, a replica with an empty disk delays wholly cached lookups (open)
+# Among survivors, a replica with an empty disk delayed wholly cached lookups
 
 **Found by** a model tester of [the fix for other lookups](empty-replica-stalls-other-shards.md); it is older than that. For 7 to 12 of 18 clients, such lookups took half of their deadline. None failed.
 
-**Cause,** by reading. A cached lookup's first question can go to that node, and the next goes out only after a quarter of the deadline. The first is then still awaited, since its dead replicas might know better.
+**Cause.** A cached lookup's first question can go to that node, and the next went out only after a quarter of the deadline. If the next is doubted, the first is still awaited, since its dead replicas might know better.
 
-**Not fixed.** Asking another shard at once after such a refusal was not tried. Nearly every change to these waits has caused a worse bug than this one.
+**Fix.** A question that every connected replica has refused holds up no other, which goes out at the next review, after 5 ms. In 1,000 seeds of the partition simulation that cost 3% more hedges and second opinions, and no more failures.
 
-**Test.** `BatchRunnerTest.KnownGapItHoldsUpACachedLookupThatAsksItFirst` pins the first wait.
+**Left.** The second wait, for the dead replicas, while every survivor is in doubt. It ends in time for an answer.
+
+**Test.** `BatchRunnerTest.NorDoesItHoldUpACachedLookupThatAsksItFirst`, which was the known gap.

@@ -1339,7 +1339,7 @@ TEST_P(RefusedOpinionTest, AnUnhealthyNodeThatLacksItsCopyHoldsUpNoOtherShardsLo
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, KnownGapItHoldsUpACachedLookupThatAsksItFirst) {
+TEST_F(BatchRunnerTest, NorDoesItHoldUpACachedLookupThatAsksItFirst) {
   Begin(LookupPath::kDirect);
   CacheIdZero();
   const Asked& asked = Ask("wide", 1, {.deadline = 1s});
@@ -1351,9 +1351,7 @@ TEST_F(BatchRunnerTest, KnownGapItHoldsUpACachedLookupThatAsksItFirst) {
         sent.peer == cut_off_ ? Reply(sent, Status(Code::kVersionUnavailable, "not held")) : Answer(sent);
     }
   };
-  run(200ms);
-  EXPECT_EQ(asked.code(), std::nullopt);
-  run(100ms);
+  run(2 * PendingBatch::kFirstReview);
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 

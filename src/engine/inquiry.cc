@@ -84,7 +84,10 @@ void Inquiry::AskIfDue(Time now) {
     ask_at_ = kNever;
     return;
   }
-  if (now < ask_at_ && batch_.AnyCall(&Call::is_open)) return;
+  const auto may_answer = [&](const Call& call) {
+    return call.is_open() && !context_.caller.AllHaveRefused(call);
+  };
+  if (now < ask_at_ && batch_.AnyCall(may_answer)) return;
   ask_at_ = now + batch_.QuestionInterval();
   if (std::ranges::none_of(batch_.entries(), std::bind_front(&Inquiry::NeedsQuestion, this))) return;
 
