@@ -288,6 +288,7 @@ void BindInput(nb::module_& module) {
   module.def("seal", SealPath);
   module.def("could_number_part", [](const Path& name) { return CouldNumberPart(name.native()); });
   module.def("chooses_parts", ChoosesParts);
+  module.def("normal_path", NormalPath);
   module.def("totals_in", TotalsIn);
   module.def("has_hole", HasHole);
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {

@@ -1,7 +1,6 @@
 """Reads and checks one table's Parquet files."""
 
 import contextlib
-import os
 import threading
 from collections.abc import Generator, Iterator
 from concurrent.futures import Future, wait
@@ -77,7 +76,7 @@ class ParquetFiles:
         used = self._check_records(name, row_groups, table.expected_rows is not None, skip, opened)
         # An old table has its own `_metadata`, but hardly the rows that the caller expects.
         self.dated = self._folder.parts, skip if self.rows and table.expected_rows is None else {"*:time"}
-        unused = [entry for entry in self._folder.not_data if Path(os.path.abspath(entry)) not in used]
+        unused = [entry for entry in self._folder.not_data if _native.normal_path(entry) not in used]
         opened.pass_over(unused + self._folder.by_products, "not data")
         opened.pass_over(self._by_position, "whether the rows are still in the order of their pandas index")
         opened.pass_over(sorted(self._others.names), f"other columns of table {name!r}")

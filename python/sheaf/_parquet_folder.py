@@ -84,7 +84,7 @@ class ParquetFolder:
 
     def partition_of(self, part: Path) -> dict[str, str]:
         """The columns that the names of folders, such as `day=1`, give to all the rows of a part."""
-        names = Path(os.path.abspath(part)).parent.parts
+        names = _native.normal_path(part).parent.parts
         below = len(part.relative_to(self.path).parent.parts)
         first = len(names) - below
         while first > 0 and "=" in names[first - 1]:
@@ -150,7 +150,7 @@ class ParquetFolder:
 
     def _add_summaries_above(self) -> None:
         """One partition's parts are listed at the top of its dataset."""
-        folder = Path(os.path.abspath(self.path))
+        folder = _native.normal_path(self.path)
         while "=" in folder.name:
             folder = folder.parent
             self._add_record(folder / "_metadata")

@@ -3,7 +3,6 @@
 import collections
 import itertools
 import json
-import os
 import re
 from collections.abc import Iterable, Mapping
 from pathlib import Path
@@ -79,7 +78,7 @@ def check_complete(folder: ParquetFolder, *, counted: bool, listed: bool, sealed
     its parts. Being `sealed` shows only that it is finished, since a seal lists whatever it finds. A `delta`
     may be one rank's own. Says whether a total or a commit shows that no part is missing.
     """
-    name = _COUNTED_NAME.match(Path(os.path.abspath(folder.path)).name)
+    name = _COUNTED_NAME.match(_native.normal_path(folder.path).name)
     # A folder may as well be one of several epochs or folds.
     is_part = (
         name and int(name["count"]) > 1 and (folder.path.is_file() or _PART_WORD.fullmatch(name["stem"]))
@@ -154,8 +153,8 @@ def _check_summary(summary: Path, top: Path, row_groups: Mapping[Path, RowGroups
         recorded = row_groups_of(summary)
     except (InvalidArgumentError, pa.ArrowException, OSError, UnicodeDecodeError) as error:
         raise InvalidArgumentError(f"{summary}: {error}") from None
-    base, top = Path(os.path.abspath(summary.parent)), Path(os.path.abspath(top))
-    read = {Path(os.path.abspath(part)): groups for part, groups in row_groups.items()}
+    base, top = _native.normal_path(summary.parent), _native.normal_path(top)
+    read = {_native.normal_path(part): groups for part, groups in row_groups.items()}
     found = {part: groups for part, groups in read.items() if groups and part.is_relative_to(base)}
     listed: dict[Path, RowGroups] = collections.defaultdict(list)
     for group in recorded:
@@ -350,7 +349,7 @@ def _check_lone_writer(folder: ParquetFolder) -> None:
 
     steps = (step for part in folder.parts for step in part.relative_to(folder.path).parts)
     found = writers(step for step in steps if "=" not in step)
-    asked = writers(Path(os.path.abspath(folder.path)).parts[-2:])
+    asked = writers(_native.normal_path(folder.path).parts[-2:])
     counts = collections.Counter(word for word, _ in found)
     committed = {part.name for part in folder.committed}
     for (word, number), name in found.items():

@@ -6,6 +6,7 @@ import functools
 import os
 import weakref
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any, TypeAlias, TypedDict, Unpack
 
 from sheaf import _native
@@ -71,7 +72,7 @@ class PublishOptions(TypedDict, total=False):
 def native_target(
     cluster: Cluster, model: str = DEFAULT_MODEL, patience_ms: float = _DEFAULT_PATIENCE_MS
 ) -> "_native.Target":
-    return os.path.abspath(cluster), model, patience_ms
+    return str(Path(cluster).absolute()), model, patience_ms
 
 
 def native_options(

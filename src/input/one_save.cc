@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "input/checkpoint.h"
 #include "input/markers.h"
 #include "input/not_data.h"
 #include "input/storage.h"
@@ -25,6 +26,13 @@ fs::path PartitionOf(const fs::path& file) {
   return may_number_writers ? fs::path() : file.parent_path();
 }
 
+Status OfTwoSaves(const fs::path& older, const fs::path& newer) {
+  return Error(Code::kInvalidArgument, older, " was in the folder's previous seal, and ", newer,
+               " was written after that, so they may be of two saves. If the folder is whole, seal it with "
+               "--as-is. If such files are meant to stay, give ",
+               SkipFlag(NameToSkipTime(older)));
+}
+
 }  // namespace
 
 Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs::path, Seal>& seals,
@@ -39,13 +47,28 @@ Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs
       last_changed = std::max(last_changed, {sealed->second.changed_in, file});
       if (!NamesRecord(skip, NameToSkipTime(file)))
         first_written = std::min(first_written, {sealed->second.written_in, file});
-      if (first_written.first >= last_changed.first) continue;
-      return Error(
-          Code::kInvalidArgument, first_written.second, " was in the folder's previous seal, and ",
-          last_changed.second,
-          " was written after that, so they may be of two saves. If the folder is whole, seal it with "
-          "--as-is. If such files are meant to stay, give ",
-          SkipFlag(NameToSkipTime(first_written.second)));
+      if (first_written.first < last_changed.first)
+        return OfTwoSaves(first_written.second, last_changed.second);
+    }
+  }
+  return {};
+}
+
+Status CheckPartIsAsNewAsItsFellows(const std::vector<fs::path>& files, const std::map<fs::path, Seal>& seals,
+                                    const std::set<std::string>& skip) {
+  for (const auto& [folder, seal] : seals) {
+    SHEAF_ASSIGN(const SumsFile list, ReadSumsFile(folder));
+    std::map<std::string, std::pair<int64_t, std::string>> last_changed;
+    for (const auto& [name, file] : list.files) {
+      auto& last = last_changed[WithoutDigits(name)];
+      last = std::max(last, {file.changed_in, name});
+    }
+    for (const fs::path& file : files) {
+      const auto own = list.files.find(RealPath(file).lexically_relative(folder));
+      if (own == list.files.end() || DescribesFiles(file) || NamesRecord(skip, NameToSkipTime(file)))
+        continue;
+      const auto& [changed_in, fellow] = last_changed.at(WithoutDigits(own->first));
+      if (own->second.written_in < changed_in) return OfTwoSaves(file, folder / fellow);
     }
   }
   return {};

@@ -9,6 +9,7 @@
 #include <set>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "input/seal_check.h"
@@ -34,5 +35,11 @@ class OneSaveCheck {
   // By sealed folder and partition.
   std::map<std::pair<std::filesystem::path, std::filesystem::path>, Unit> units_;
 };
+
+// For one writer's part, which cannot be frozen by itself. Its fellows are the files in the same seal whose
+// paths differ only in digits, as "rank0/t/vectors.npy" and "rank1/t/vectors.npy" do.
+Status CheckPartIsAsNewAsItsFellows(const std::vector<std::filesystem::path>& files,
+                                    const std::map<std::filesystem::path, Seal>& seals,
+                                    const std::set<std::string>& skip);
 
 }  // namespace sheaf

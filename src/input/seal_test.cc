@@ -231,6 +231,32 @@ TEST_F(SealTest, APartWithANewNameIsOfAnotherSaveHoweverSoonItComes) {
   EXPECT_EQ(Scan(), "");
 }
 
+TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
+  const auto scan_part = [this](const char* folder) {
+    return ScanVersionFolder(Path(folder), {}, {}, Extent::kPart).status().message();
+  };
+  for (const char* rank : {"rank0", "rank1"}) {
+    out_.Put(Cat(rank, "/t/vectors.npy"), PairsNpy("ab"))
+        .Put(Cat(rank, "/frozen/vectors.npy"), PairsNpy("cd"));
+  }
+  ASSERT_EQ(Seal(), "");
+  out_.Put("rank0/t/vectors.npy", PairsNpy("ef"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(scan_part("rank0"), "");
+  EXPECT_THAT(scan_part("rank1"), HasSubstr("rank1/t/vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, HoldsForAPathThatLeavesALinkUpwards) {
+  out_.Put("save/tables/t/vectors.npy", PairsNpy("ab")).Put("save/tables/t/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(Seal("save"), "");
+  const Folder away;
+  fs::create_directory_symlink(Path("a"), away.path() + "/link");
+  const std::string path = away.path() + "/link/../save/tables/t";
+  EXPECT_EQ(Scan(path, {.only = {"t"}}), "");
+  fs::remove(Path("save/tables/t/ids.npy"));
+  EXPECT_THAT(Scan(path, {.only = {"t"}}), HasSubstr("ids.npy is missing"));
+}
+
 TEST_F(SealTest, OnlyWhatIsPublishedTogetherMustBeOfOneSave) {
   for (const char* dense : {"ef", "gh"}) {
     out_.Put("dense/vectors.npy", PairsNpy(dense));

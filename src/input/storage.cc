@@ -169,10 +169,22 @@ bool InputIsFile(const fs::path& path) {
 
 fs::path NormalPath(const fs::path& path) {
   std::error_code error;
-  const fs::path normal =
-      IsInS3(path)
-          ? fs::path(Cat(kS3Scheme, fs::path(path.native().substr(kS3Scheme.size())).lexically_normal()))
-          : fs::absolute(path, error).lexically_normal();
+  fs::path normal;
+  if (IsInS3(path)) {
+    normal = Cat(kS3Scheme, fs::path(path.native().substr(kS3Scheme.size())).lexically_normal());
+  } else {
+    // The parent of a link is that of its target.
+    for (const fs::path& step : fs::absolute(path, error)) {
+      if (step == ".." && fs::is_symlink(normal, error)) {
+        if (fs::path target = fs::canonical(normal, error); !error) normal = std::move(target);
+      }
+      if (step == "..") {
+        normal = normal.parent_path();
+      } else if (step != "." && !step.empty()) {
+        normal /= step;
+      }
+    }
+  }
   return normal.has_filename() ? normal : normal.parent_path();
 }
 

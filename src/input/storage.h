@@ -92,7 +92,7 @@ Result<std::string> ReadInputText(const std::filesystem::path& file, uint64_t mo
 bool InputExists(const std::filesystem::path& path);
 // Whether it is anything but a folder, a broken link included.
 bool InputIsFile(const std::filesystem::path& path);
-// Absolute, with no dots and no final slash.
+// The same place, absolute, with no dots and no final slash.
 std::filesystem::path NormalPath(const std::filesystem::path& path);
 // The same with every link followed, so that one file has one name.
 std::filesystem::path RealPath(const std::filesystem::path& path);
