@@ -133,9 +133,16 @@ class PartWriter:
         The vectors must already have the table's element type. `dtype` says that 2-byte integers hold the
         bits of bfloat16 or float16 values, or that uint8 holds packed rows of a row-wise type.
         """
-        with self._reading(ids, vectors):
-            for plain_ids, rows, dim, element_type in self._pieces(table, ids, vectors, dtype):
-                self._open().write(table, plain_ids, rows, dim, element_type_number(element_type))
+        has_sent = False
+        try:
+            with self._reading(ids, vectors):
+                for plain_ids, rows, dim, element_type in self._pieces(table, ids, vectors, dtype):
+                    self._open().write(table, plain_ids, rows, dim, element_type_number(element_type))
+                    has_sent = True
+        except BaseException as error:
+            if has_sent:  # Those rows cannot be taken back.
+                self._spoilt_by = str(error) or type(error).__name__
+            raise
 
     def delete(self, table: str, ids: ArrayLike) -> None:
         """Removes rows in a Patch. An ID that has no row is fine."""

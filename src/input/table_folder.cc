@@ -113,13 +113,26 @@ class PartFinder {
       }
     }
     // Inside a part's folder, the files of one checkpoint are a series of their own.
-    if (enclosing) SHEAF_TRY(CheckAllFilesPresent(files, bystanders_.patterns()));
+    if (enclosing) SHEAF_TRY(CheckOwnSeries(files, *enclosing));
     if (!enclosing) own_files_ = files;
     const bool alone = files.size() == 1 && listing.folders.empty();
     std::erase_if(files, std::not_fn(is_read));
     SHEAF_ASSIGN(Checkpoint checkpoint, ReadCheckpoint(files, bystanders_.patterns(), watch_));
     SHEAF_TRY(bystanders_.AddNotes(checkpoint.notes, folder_));
     for (ArrayFile& tensor : checkpoint.arrays) SHEAF_TRY(AddTensor(std::move(tensor), enclosing, alone));
+    return {};
+  }
+
+  // A lone file that has its folder's number may count across the folders, or have lost its fellows.
+  Status CheckOwnSeries(const std::vector<fs::path>& files, PartNumber enclosing) {
+    Status whole = CheckAllFilesPresent(files, bystanders_.patterns());
+    if (whole.ok() || files.size() != 1) return whole;
+    const Number own = ParsePartName(files[0].stem().string()).number;
+    if (!own || own->index != enclosing.index) return whole;
+    if (!NamesRecord(bystanders_.patterns(), Cat(files[0].filename(), ":count")))
+      return Error(whole.code(), whole.message(), ". If the total counts across the parts' folders, give ",
+                   "--skip '*", files[0].extension(), ":count'");
+    series_["//"].insert(*own);
     return {};
   }
 

@@ -5,6 +5,7 @@ Each loss here leaves a folder that looks sound by itself.
 
 import contextlib
 import fcntl
+import gc
 import itertools
 import json
 import os
@@ -610,6 +611,28 @@ def test_a_map_is_not_read_through_a_descriptor_that_was_reused(models: Models, 
         os.close(highest)
     draft.commit()
     sheaf.verify(models.cluster, {"t": (ids(0), vectors(1))}, model=models.old)
+
+
+def test_a_part_keeps_no_rows_of_a_write_that_failed_half_way(
+    models: Models, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("sheaf._sources._CHUNK_BYTES", 16)
+    (file := tmp_path / "rows").write_bytes(vectors(1).tobytes())
+    draft = sheaf.Draft(models.cluster, {"t": sheaf.Replace(4, "float32")}, model=models.old)
+
+    def write_past_the_error() -> None:
+        with draft.part() as part:
+            mapped = np.memmap(file, np.float32, "r", shape=(10, 4))
+            part.write("t", ids(0)[:1], mapped[:1])
+            file.write_bytes(vectors(2)[:5].tobytes())
+            with contextlib.suppress(sheaf.InvalidArgumentError):
+                part.write("t", ids(0)[1:], mapped[1:])
+            del mapped
+            gc.collect()
+
+    with pytest.raises(sheaf.InvalidArgumentError, match="must be written again"):
+        write_past_the_error()
+    draft.cancel()
 
 
 # The first files of two new file systems have one inode number.

@@ -316,7 +316,8 @@ def test_threads_may_share_a_packaged_model_whose_lookups_fail(
         cwd=tmp_path,
     )
     command = "./rankers", sheaf.torch.LIBRARY, "ranker.pt2"
-    assert run(*command, "own", PATIENCE_S // 2, cwd=tmp_path) == "4\n"
+    for way in "own", "runners":
+        assert run(*command, way, PATIENCE_S // 2, cwd=tmp_path) == "4\n"
     must_hold(run(*command, "shared", 5, cwd=tmp_path) == "4\n", "threads sleep for ever")
 
 

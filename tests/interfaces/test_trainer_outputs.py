@@ -9,6 +9,7 @@ import json
 import os
 import pickle
 import shlex
+import shutil
 import subprocess
 import zlib
 from dataclasses import dataclass, field, replace
@@ -22,6 +23,7 @@ import safetensors.numpy
 import safetensors.torch
 import torch
 
+import sheaf as package
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
 from tests.interfaces.test_trainer_files import random_bits, refusal, served, sheaf
@@ -886,6 +888,23 @@ def test_a_total_of_tensor_files_may_count_across_folders(
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
     assert done.returncode == 0 or "lacks part" in done.stderr
     must_hold(done.returncode == 0, done.stderr)
+
+
+def test_a_flag_says_that_a_total_counts_across_folders_and_it_is_still_checked(
+    cluster: Cluster, table: str, tmp_path: Path
+) -> None:
+    halves = enumerate(np.split(VECTORS, 2))
+    Output({f"TABLE/rank{n}/rows-{n}-of-2.safetensors": {"vectors": half} for n, half in halves}).write(
+        tmp_path, table
+    )
+    (tmp_path / "_SUCCESS").touch()
+    with pytest.raises(package.InvalidArgumentError, match=r"\*\.safetensors:count"):
+        package.publish_files(cluster, tmp_path)
+    package.publish_files(cluster, tmp_path, skip=["*.safetensors:count"])
+    assert served(cluster, table, range(len(VECTORS))) == VECTORS.tobytes()
+    shutil.rmtree(tmp_path / table / "rank1")
+    with pytest.raises(package.InvalidArgumentError, match="lacks part 1 of 2"):
+        package.publish_files(cluster, tmp_path, skip=["*.safetensors:count"], allow_shrink=True)
 
 
 def test_each_rank_may_publish_its_own_delta(cluster: Cluster, table: str, tmp_path: Path) -> None:
