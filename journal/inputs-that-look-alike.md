@@ -8,8 +8,8 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | Case | The sound run | The broken run | What narrows it |
 |---|---|---|---|
 | A first save | A trainer saves `user/vectors.npy`, whose row i is ID i. | It dies before `ids.npy`. No table came before. A lost last part and a mixed copy are alike. | A later save is held to this one, now also through a rollback, a new type and a model's later publishes. |
-| A leftover part | Rank 1 ends an hour before rank 0, and the job writes `_SUCCESS`. | Rank 1's file is from the job of an hour ago, and today's rank 1 wrote nothing. | [The previous seal shows it](exact-seals.md), unless the job removed that, or only added files within 30 minutes. |
-| A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | A seal, a retry key or `--base`. A model tester refuted this pair for an unsealed delta that was sent before and kept its times: the catalog could remember its checksum with them. That was not built. |
+| A leftover part | Rank 1 ends an hour before rank 0, and the job writes `_SUCCESS`. | Rank 1's file is from the job of an hour ago, and today's rank 1 wrote nothing. | [The previous seal shows it](exact-seals.md), unless the job removed that. |
+| A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | A seal, a retry key or `--base`. A model tester refuted this pair for a delta that was sent before, so [the catalog remembers the last four](bugs/leftover-delta-sent-again.md). |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
 | A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |
@@ -20,4 +20,4 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 
 Three refusals of sound input are pairs too, and there the refusal is the lesser harm: [a slow copy](bugs/input-parallel-copy-refused.md),
 [totals across ranks' folders](bugs/input-counted-safetensors-in-ranks-refused.md), and [a key of the first release](bugs/old-key-other-rows.md).
-[A new mode on NFS](bugs/input-hard-link-fails-publish.md) and [credentials that expire](bugs/s3-credentials-expire.md) are not: their entries name fixes, which were not built.
+[A new mode on NFS](bugs/input-hard-link-fails-publish.md) is one only for a file with no checksum. [Credentials that expire](bugs/s3-credentials-expire.md) need a second source, which a promise rules out.

@@ -5,8 +5,8 @@ A model that wrote none of these changes read them, and ran nothing. It covers t
 | Test | What changed, and why | Verdict |
 |---|---|---|
 | `tests/upgrade/roll.py` | Upgrades from `cb1553f8` keep the founding of `cluster up`, in place of a wipe and `init`, since the checker expects version 1 first. | **Looser** in coverage. No cluster that `init` founded is upgraded now. Logging an `init` event, as `tests/hosts` does, would have told the checker the first number. |
-| `test_compiling_or_exporting_fixes_the_dimensions` | The module that must take the new shape is made after the reshape, since compiling one module now fixes the dimensions of equal ones. | **Looser.** An unused module that was made before the compile had to take the new shape. By reading, it now gets an error, and neither outcome is asserted. |
-| `SealTest.KeepsWhatTheTimesShowedThroughACopy` | It removes the first seal before it adds an old marker, since a second seal now leaves such a marker out. | **Looser,** on purpose. An old marker that the previous seal lacked need no longer be refused. [That looks like a job that marks after it seals](bugs/marker-after-seal-refused.md). |
+| `test_compiling_or_exporting_fixes_the_dimensions` | The module that must take the new shape is made after the reshape, since compiling one module now fixes the dimensions of equal ones. | **Looser.** An unused module that was made before the compile had to take the new shape. By reading, it now gets an error, and neither outcome is asserted. **Since then,** such a module must take the new shape beside one that was called or exported, and must fail beside one that was compiled, as the manual says. |
+| `SealTest.KeepsWhatTheTimesShowedThroughACopy` | It removes the first seal before it adds an old marker, since a second seal now leaves such a marker out. | **Looser,** on purpose. An old marker that the previous seal lacked need no longer be refused. [That looks like a job that marks after it seals](bugs/marker-after-seal-refused.md). **Restored** since. |
 | `test_the_last_etcd_member_with_data_starts_over_with_the_others` | Deleted with the fix that was undone. An expected failure, not strict, shows the open bug. | **Looser.** Its publish and read after two members are erased have no replacement. `EtcdTest.ErasedMembersRejoin…` still checks etcd's keys. |
 | `test_nodes_whose_loss_was_accepted_mark_their_answers` | This expected failure was deleted when its bug was fixed. `NodeLeaseTest.WitnessesThatWereFrozen…` tests the fix, and a known gap shows nodes that were only cut off. | **Looser** in coverage, though the new test must pass. It is simulated, and accepts no loss and drops no model. The old one could have stayed as a plain test. |
 | `GrpcServiceTest.OnlyAFloorCountsAsAVersionThatTheCallerHasSeen` | Deleted with a change that was undone. It contradicted the older `test_a_grpc_caller_that_names_a_skipped_number…`. | **Slightly looser.** Its sound half, that a gRPC floor is noted, went too. The older test proves that only of `exact_version`. |

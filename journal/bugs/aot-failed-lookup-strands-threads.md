@@ -15,3 +15,5 @@
 The example and the manual give each thread its own loader.
 
 **Test.** `test_threads_may_share_a_packaged_model_whose_lookups_fail` demands that those end, and is expected to fail for a shared one.
+
+A loader with as many `num_runners` as threads is safe too, and shares its weights, since no thread ever waits. The test demands that as well.

@@ -1,5 +1,9 @@
-# An export below an older seal is refused
+# An export below an older seal was refused
 
-**Found by** a model tester of recent fixes. [Exact seals](../exact-seals.md) caused it: the export came after the seal, and its own list does not count as one.
+**Found by** a model tester of recent fixes.
 
-**Still open.** No fix was tried. `test_an_export_below_an_older_seal_is_restored` is expected to fail.
+**Cause.** [Exact seals](../exact-seals.md) brought it: the export came after the seal, and its own list did not count as a nearer one.
+
+**Fix.** It counts, since it is as exact.
+
+**Test.** `test_an_export_below_an_older_seal_is_restored`.

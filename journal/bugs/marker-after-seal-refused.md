@@ -4,6 +4,7 @@
 
 **Cause.** [Recording times](../exact-seals.md) brought it. The seal kept the time of the marker that the job was about to renew.
 
-**Fix.** A seal leaves out a marker that was written after the previous seal, and before all of this save. One that the previous seal had still shows a dead job. The first seal of a folder that has an old marker is still refused once.
+**Fix.** A seal records no time for a marker that was written after the previous seal, and before all of this save. A publish goes by its present time, so one that was never renewed still shows a dead job.
+The first fix left such a marker out, and so let that through. The first seal of a folder that has an old marker is still refused once.
 
 **Test.** `test_a_job_may_write_its_marker_after_its_seal`.

@@ -9,3 +9,5 @@
 **Test.** `test_all_names_of_a_cluster_share_a_client_and_so_a_floor`.
 
 Two files are two clients, as they may have different rights.
+
+The test first compared the threads of its process, and failed in CI when another one started. Now one name reads version 2, only a node with version 1 is left, and the other names must fail until `disconnect()`.

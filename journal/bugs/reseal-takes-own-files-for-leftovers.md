@@ -1,9 +1,9 @@
-# Sealing again takes a save's own files for leftovers (open)
+# Sealing again took a save's own files for leftovers
 
 **Found by** a model tester of recent fixes. A job sealed a delta, rewrote its dense weights, and sealed again. The delta was refused.
 
-**Cause.** [Noting kept files](../exact-seals.md) brought it. Any rewritten file begins another save.
+**Cause.** Any rewritten file in the folder began another save, even one that is never read.
 
-**Open.** A next save that wrote dense weights and no delta leaves the same folder, and must be refused. The refusal names `--as-is`.
+**Fix.** [One rule](../exact-seals.md#what-a-reused-folder-kept), which compares only the files that are published together. We had thought that a next save with no delta looks the same. But that delta was sent before, and [the catalog knows it](leftover-delta-sent-again.md).
 
-**Test.** `test_a_delta_may_be_sealed_again_after_another_file_was_rewritten` is expected to fail.
+**Test.** `test_a_delta_may_be_sealed_again_after_another_file_was_rewritten`.

@@ -4,6 +4,6 @@
 
 **Cause.** A seal waived any pause between tables, and [noted kept files](../exact-seals.md) only beside rewritten ones.
 
-**Fix.** It also notes those that are older than an added one, and then waives nothing.
+**Fix.** [One rule](../exact-seals.md#what-a-reused-folder-kept): all the tables of a delta must be of one save.
 
 **Test.** `SealTest.ExcusesNoPauseAfterATableOfThePreviousSeal`.

@@ -1,13 +1,15 @@
 # A seal missed a leftover part
 
-**Found by** a model tester of recent fixes. Rank 1 wrote nothing in one save, and rank 0 nothing an hour later. That save was published. So was one whose parts had new names, and a delta whose job had renewed only its marker.
+**Found by** a model tester of recent fixes. Rank 1 wrote nothing in one save, and rank 0 nothing in the next. That save was published. So was one whose parts had new names, and a delta whose job had renewed only its marker.
 
-**Cause.** [Rewriting only kept files](../exact-seals.md) completed a save however late it came, and new names never began one.
+**Cause.** Rewriting only kept files was taken to complete a save, and new names never began one.
 
-**Fix.** A new file or a renewed marker, over 30 minutes after the seal, begins another save. A folder such as `rank=1` is no frozen partition.
+**What failed.** The first fix let anything that came 30 minutes after the seal begin another save. Quicker jobs still passed, as the tester's did.
 
-**Test.** `SealTest.AnythingThatIsWrittenLongAfterItBeginsAnotherSave`.
+**Fix.** [One rule](../exact-seals.md#what-a-reused-folder-kept): each seal ends a save. For the delta, see [the catalog's memory](leftover-delta-sent-again.md).
 
-**Cost.** Appending parts to a sealed table that much later needs `--as-is`.
+**Test.** `SealTest.ShowsWhatAReusedFolderKeptFromItsLastSave`, `APartWithANewNameIsOfAnotherSaveHoweverSoonItComes`, and `RandomSavesTest.AReusedFolderIsRead…`.
 
-**Left.** A job that removes the previous seal removes the evidence. Two ranks that fail in turn still pass if the two seals are under 30 minutes apart, as in the tester's script.
+**Cost.** Adding parts to a sealed table needs `--as-is`.
+
+**Left.** A job that removes the previous seal removes the evidence.

@@ -7,3 +7,4 @@
 **Fix.** Each connect closes the idle clients whose models are dropped, and keeps their errors. The first try kept only floors, and its test showed an old module reading a new model of that name.
 
 **Test.** `test_the_clients_of_dropped_models_are_closed`.
+It counted all the threads of its process at first. It now waits for the end of the very threads that the first clients started.

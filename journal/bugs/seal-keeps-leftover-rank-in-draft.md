@@ -1,0 +1,13 @@
+# `draft write` sent a rank's leftover folder
+
+**Found by** a model tester. Rank 1 wrote nothing, the job sealed its folder, and each rank's part was sent by itself.
+
+**Cause.** A part of which nothing was rewritten looked like a frozen table.
+
+**Fix.** A part's files are compared with those in the same seal whose paths differ only in digits.
+
+**Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.
+
+**Cost.** So are a frozen `table1` and a rewritten `table2`, which then need `--skip '*:time'`.
+
+**Left.** Ranks that each seal only their own folder, or whose folders differ in letters.

@@ -1,0 +1,11 @@
+# A leftover `shard=1` passed for a frozen partition
+
+**Found by** a model tester. One worker of a Parquet table wrote nothing, and half of the table was served from the save before.
+
+**Cause.** Every folder with `=` but `rank=` could be frozen.
+
+**Fix.** One whose value is a small number may be a writer's, unless its name speaks of time. Sharing that test with the rules on pauses failed `test_other_partitions_do_not_hide_it`, so they keep their own.
+
+**Test.** `test_only_a_partition_that_is_no_writers_may_stay_frozen`.
+
+**Left.** Writers' folders with names, such as `host=a`, look like `land=fr`.
