@@ -20,6 +20,6 @@ Only the last was built.
 ## Rules
 
 - A revoked certificate is one that has expired. So handshakes, open connections, readiness and the alert needed no rule of their own.
-- A list's dates are not checked, since ignoring a list would let a thief in unnoticed. A damaged one is an error, as is [one that its authority did not sign](bugs/revocation-misses-etcd-and-grpc.md).
+- A list's signature and dates are not checked. Whoever can write the file can add an authority anyway, and ignoring a list would let a thief in unnoticed. A damaged one is an error. [A check was tried](bugs/old-list-of-rekeyed-authority.md).
 - A running server takes the list that revokes its own certificate, although it refuses other files that cannot work. Otherwise nodes that share a leaked key would go on serving its thief.
 - A connection outlives a renewal by up to the old certificate's life. So a client whose list names that certificate replaces the connection, and a gRPC caller is told to dial again.

@@ -349,7 +349,7 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
   SHEAF_ASSIGN(const Certificates authorities, ParseFile(files.ca, texts.ca));
   SHEAF_ASSIGN(const Certificates own, ParseFile(files.cert, texts.cert));
   ListOwnIssuers(own, authorities);
-  Result<std::set<std::string>> revoked = ParseRevocations(texts.ca, authorities.get());
+  Result<std::set<std::string>> revoked = ParseRevocations(texts.ca);
   if (!revoked.ok()) return Unusable(files.ca, revoked.status().message());
   keys.ends->revoked = *std::move(revoked);
   X509_STORE* trusted = SSL_CTX_get_cert_store(context);

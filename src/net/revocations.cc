@@ -21,26 +21,13 @@ std::string Serial(const X509_NAME* issuer, const ASN1_INTEGER* number) {
                               static_cast<size_t>(ASN1_STRING_length(number))));
 }
 
-bool IsForged(X509_CRL* list, const STACK_OF(X509) * authorities) {
-  bool is_named = false;
-  bool is_signed = false;
-  for (int i = 0; i < sk_X509_num(authorities) && !is_signed; ++i) {
-    const X509* authority = sk_X509_value(authorities, i);
-    if (X509_NAME_cmp(X509_get_subject_name(authority), X509_CRL_get_issuer(list)) != 0) continue;
-    is_named = true;
-    is_signed = X509_CRL_verify(list, X509_get0_pubkey(authority)) == 1;
-  }
-  ERR_clear_error();
-  return is_named && !is_signed;
-}
-
 }  // namespace
 
 std::string SerialOf(const X509* certificate) {
   return Serial(X509_get_issuer_name(certificate), X509_get0_serialNumber(certificate));
 }
 
-Result<std::set<std::string>> ParseRevocations(std::string_view pem, const STACK_OF(X509) * authorities) {
+Result<std::set<std::string>> ParseRevocations(std::string_view pem) {
   using List = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
   const std::unique_ptr<BIO, decltype(&BIO_free)> text(
       BIO_new_mem_buf(pem.data(), static_cast<int>(pem.size())), BIO_free);
@@ -48,11 +35,6 @@ Result<std::set<std::string>> ParseRevocations(std::string_view pem, const STACK
   while (const List list{
       text ? PEM_read_bio_X509_CRL(text.get(), nullptr, nullptr, const_cast<char*>("")) : nullptr,
       X509_CRL_free}) {
-    if (IsForged(list.get(), authorities)) {
-      return Error(
-          Code::kInvalidArgument,
-          "a revocation list is not signed by the authority whose name it has: replace or remove it");
-    }
     const STACK_OF(X509_REVOKED)* entries = X509_CRL_get_REVOKED(list.get());
     for (int i = 0; i < sk_X509_REVOKED_num(entries); ++i) {
       serials.insert(Serial(X509_CRL_get_issuer(list.get()),

@@ -7,7 +7,6 @@
 
 #include "sheaf/status.h"
 
-struct stack_st_X509;
 struct x509_st;
 
 namespace sheaf {
@@ -15,8 +14,8 @@ namespace sheaf {
 // Names one certificate as a list does: by its issuer and its serial number.
 std::string SerialOf(const x509_st* certificate);
 
-// Each SerialOf that the lists in `pem` name. A list in the name of one of `authorities` must be signed by
-// one of that name. Any other, such as that of a root which is not listed, is believed. None lapses.
-Result<std::set<std::string>> ParseRevocations(std::string_view pem, const stack_st_X509* authorities);
+// Each SerialOf that the lists in `pem` name. The file is what the process trusts, so a list counts whoever
+// signed it, and never lapses.
+Result<std::set<std::string>> ParseRevocations(std::string_view pem);
 
 }  // namespace sheaf
