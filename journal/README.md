@@ -36,6 +36,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
 | [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Stands |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
+| [in-a-memory-cgroup](in-a-memory-cgroup.md) | 2027-01-09 | Peaks of nodes and routers in a real container, with many tables and models. | `src/base/memory_ledger.h` | Stands |
 | [memory-limits](memory-limits.md) | 2027-01-09 | What grows quickly is counted first, and the rest is measured. | `src/base/memory_ledger.h` | Stands |
 | [ending-grpc-connections](ending-grpc-connections.md) | 2027-01-09 | A router gives notice, when it stops and, behind its last answer, when another has started. | `src/grpc/connection.h` | Stands |
 | [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |

@@ -44,7 +44,7 @@ The testers themselves tried counts near 2^64, `--parts 0`, paged S3 listings, p
 
 ## Still untried
 
-- **Could crash:** a node in a real memory cgroup. A start, and a reload with no draft open, ignore `memory_limit_bytes`; only a start's peak was measured.
+- **Could crash:** a reload with no draft open ignores `memory_limit_bytes`. A start does too, but [has run in a real cgroup](in-a-memory-cgroup.md).
 - **Could lose data or give wrong rows, on systems that were not run:** XFS and btrfs, etcd 3.5 and 3.6, Amazon's S3, a real NFS share, and GPU tensors.
 - **Could lose a node's copies:** a power cut soon after somebody else made the data folder, whose entry in its parent Sheaf does not sync.
 - **Could only cost time:** large gRPC answers beside short lookups, a very large router cache's samples and its drop, mending that restarts a sweep, and one partial answer that was seen just after a partition healed.

@@ -90,16 +90,14 @@ ScanChunk Copy::ScanPiece(const ScanCursor& cursor, size_t max_bytes, const Copy
   const uint64_t content =
       ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest() : Digest()) + filter.name;
   // A damaged ID would shift every position, for whoever takes the scan over too.
-  const auto list = [&](const std::function<void(uint64_t)>& visit) {
-    if (!filter.keeps) return VisitDifferingIds(target, old, visit);
-    return VisitDifferingIds(target, old, [&](uint64_t id) {
-      if (filter.keeps(cursor.table, id)) visit(id);
-    });
-  };
-  const ScanOrders::Source source{.most_ids = table.digest.rows + (old != nullptr ? old->digest().rows : 0),
-                                  .expected_ids = old != nullptr ? 0 : table.digest.rows,
-                                  .seed = target.view().seed,
-                                  .list = list};
+  ScanOrders::Source source = DifferenceOf(target, old);
+  if (filter.keeps) {
+    source.list = [&, list_all = source.list](const std::function<void(uint64_t)>& visit) {
+      return list_all([&](uint64_t id) {
+        if (filter.keeps(cursor.table, id)) visit(id);
+      });
+    };
+  }
   const std::optional<ScanOrders::Piece> piece =
       target.scan_orders().Read(content, source, cursor.content == content ? cursor.position : 0,
                                 ScanCursor::StepFor(max_bytes, table.row_bytes));

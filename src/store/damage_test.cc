@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "base/test_memory_limit.h"
 #include "store/copy_list.h"
 #include "store/test_util.h"
 
@@ -359,6 +360,24 @@ TEST_F(DamageTest, AScrubRewritesASegmentThatCannotBeRead) {
   ASSERT_OK(node_.Settle());
   EXPECT_THAT(node_.Crash(0).findings, IsEmpty());
   EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST(Rewriting, CountsItsIdsAndGoesOnWhenMemoryIsShort) {
+  constexpr uint64_t kRows = 6000;
+  for (const uint64_t used_mebibytes : {0, 64}) {
+    Node node;
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, 1000)}}));
+    node.env.Corrupt("segment-1", 20);
+    ASSERT_THAT(node.ScrubPass().findings, Not(IsEmpty()));
+    const TestMemoryLimit limit(64, used_mebibytes);
+    const size_t room = MemoryRoom();
+    ASSERT_OK(node.store->Maintain().status());
+    EXPECT_EQ(room - MemoryRoom(), std::min(room, kRows * sizeof(uint64_t)));
+    ASSERT_OK(node.Settle());
+    TestMemoryLimit::Set(64);
+    EXPECT_THAT(node.Restart().findings, IsEmpty());
+    EXPECT_TRUE(node.ServesAll());
+  }
 }
 
 TEST(Sweeping, MendsASegmentThatItCannotReadButNoneForAFailedWrite) {

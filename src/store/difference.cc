@@ -77,8 +77,6 @@ bool VisitSoundIds(const Snapshot& table, const auto& visit) {
   return true;
 }
 
-}  // namespace
-
 bool VisitDifferingIds(const Snapshot& target, const Snapshot* base,
                        const std::function<void(uint64_t)>& visit) {
   if (base == nullptr) return VisitSoundIds(target, visit);
@@ -92,6 +90,15 @@ bool VisitDifferingIds(const Snapshot& target, const Snapshot* base,
   return target.view().HasSoundDirectory() && base->view().HasSoundDirectory() &&
          VisitUnsharedIds(target, *base, visit_if_changed) &&
          VisitUnsharedIds(*base, target, visit_if_deleted);
+}
+
+}  // namespace
+
+ScanOrders::Source DifferenceOf(const Snapshot& target, const Snapshot* base) {
+  return {.most_ids = target.digest().rows + (base != nullptr ? base->digest().rows : 0),
+          .expected_ids = base != nullptr ? 0 : target.digest().rows,
+          .seed = target.view().seed,
+          .list = std::bind_front(VisitDifferingIds, std::cref(target), base)};
 }
 
 Result<std::vector<uint64_t>> DifferingIds(const Snapshot& target, const Snapshot* base) {

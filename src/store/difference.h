@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -14,9 +13,8 @@ namespace sheaf {
 // that share an arena, the time is in proportion to the pages that they do not share.
 // Fails with kCorrupt if any of those is damaged.
 Result<std::vector<uint64_t>> DifferingIds(const Snapshot& target, const Snapshot* base);
-// The same, one at a time. Returns false in place of that failure.
-bool VisitDifferingIds(const Snapshot& target, const Snapshot* base,
-                       const std::function<void(uint64_t)>& visit);
+// The same, for ScanOrders. It borrows both.
+ScanOrders::Source DifferenceOf(const Snapshot& target, const Snapshot* base);
 
 // Fills `batch` with the first of `ids`, as upserts or deletes, until they take `max_bytes`. Returns how
 // many, or kCorrupt if it meets damage.

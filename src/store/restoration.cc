@@ -52,22 +52,22 @@ Result<bool> Restoration::Step() {
 
 Status Restoration::WriteChunk() {
   Rewrite& rewrite = plan_[next_];
-  if (position_ == 0) {
-    digest_ = rewrite.base != nullptr ? rewrite.base->digest() : Digest();
-    SHEAF_ASSIGN(ids_, DifferingIds(*rewrite.content, rewrite.base.get()));
-  }
+  if (position_ == 0) digest_ = rewrite.base != nullptr ? rewrite.base->digest() : Digest();
+  const std::optional<ScanOrders::Piece> piece =
+      ids_.Read(next_, DifferenceOf(*rewrite.content, rewrite.base.get()), position_,
+                ScanCursor::StepFor(kChunkBytes, rewrite.content->row_bytes()));
+  if (!piece) return Error(Code::kCorrupt, "rows in memory are damaged");
   RecordBatch batch;
-  SHEAF_ASSIGN(const size_t read,
-               ReadRecords(*rewrite.content, std::span(ids_).subspan(position_), kChunkBytes, batch));
+  SHEAF_ASSIGN(const size_t read, ReadRecords(*rewrite.content, piece->ids, kChunkBytes, batch));
   position_ += read;
   SHEAF_TRY(Append(next_, batch));
   AddToDigest(batch, rewrite.base.get());
-  if (position_ < ids_.size()) return {};
+  if (position_ < piece->total) return {};
 
   if (digest_ != rewrite.content->digest()) return Error(Code::kCorrupt, "rows in memory fail their digest");
   rewrite.content.reset();
   rewrite.base.reset();
-  ++next_;
+  ids_.Forget(next_++);
   position_ = 0;
   return {};
 }

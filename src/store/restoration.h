@@ -40,7 +40,7 @@ class Restoration final : public Compaction {
   // How far it has come: the state, its IDs, the position in them, and the digest of the base with the
   // changes so far.
   size_t next_ = 0;
-  std::vector<uint64_t> ids_;
+  ScanOrders ids_;
   size_t position_ = 0;
   Digest digest_;
 };
