@@ -6,4 +6,6 @@
 
 **Fix.** A roll call asks them if such a server has been met since the last began.
 
-**Test.** `sheaf-view-sim`, whose seeds in CI include one that fails without it.
+**A sibling.** A client that had joined on the leader's word then waited up to 15 s for its next turn at the controllers. Joining now gives it one.
+
+**Test.** Without the fix, 9 of `sheaf-view-sim`'s first 300 seeds fail. Without the sibling's, only seed 1138 of 1,500 did, which CI does not run.

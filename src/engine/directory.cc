@@ -615,6 +615,7 @@ void Directory::Join(const ClusterId& cluster) {
   if (in_router_)
     Adopt({.cluster = cluster.founding, .model = config_.model, .ancestors = cluster.ancestors});
   security_.identity().SetFounding(cluster.founding, cluster.ancestors);
+  asked_controllers_at_ = Time::min();  // They may be all of it that the reader can find.
   AskSeveral();
 }
 

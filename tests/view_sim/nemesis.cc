@@ -13,13 +13,21 @@ Nemesis::Nemesis(Network& network, Cluster& cluster, std::vector<std::string> ra
     : network_(network), simulator_(network.simulator), cluster_(cluster), rankers_(std::move(rankers)) {}
 
 void Nemesis::Strike() {
-  static constexpr std::array kActs = {&Nemesis::Heal,          &Nemesis::Heal,
-                                       &Nemesis::KillSome,      &Nemesis::KillSome,
-                                       &Nemesis::ReviveSome,    &Nemesis::MoveSome,
-                                       &Nemesis::Pause,         &Nemesis::Cut,
-                                       &Nemesis::PlaceStranger, &Nemesis::Publish,
-                                       &Nemesis::Publish,       &Nemesis::Drop,
-                                       &Nemesis::Restore,       &Nemesis::LeaveAStaleSurvivor};
+  static constexpr std::array kActs = {&Nemesis::Heal,
+                                       &Nemesis::Heal,
+                                       &Nemesis::KillSome,
+                                       &Nemesis::KillSome,
+                                       &Nemesis::ReviveSome,
+                                       &Nemesis::MoveSome,
+                                       &Nemesis::Pause,
+                                       &Nemesis::Cut,
+                                       &Nemesis::PlaceStranger,
+                                       &Nemesis::Publish,
+                                       &Nemesis::Publish,
+                                       &Nemesis::Drop,
+                                       &Nemesis::Restore,
+                                       &Nemesis::RestoreElsewhere,
+                                       &Nemesis::LeaveAStaleSurvivor};
   snapshots_.push_back(cluster_.leader.catalog);
   (this->*simulator_.Pick(kActs))();
 }
@@ -176,6 +184,16 @@ void Nemesis::Restore() {
   simulator_.RunFor(simulator_.Between(0s, 8s));
   for (Keeper& node : cluster_.nodes) Revive(node);
   if (simulator_.Chance(0.8)) Revive(cluster_.leader);
+}
+
+// Only the controllers keep their addresses.
+void Nemesis::RestoreElsewhere() {
+  for (Server* server : Servers()) {
+    Kill(*server);
+    if (server != &cluster_.leader) cluster_.Move(*server, network_.NewAddress());
+  }
+  PlaceStranger();
+  Restore();
 }
 
 }  // namespace sheaf::view_sim

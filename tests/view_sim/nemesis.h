@@ -27,6 +27,7 @@ class Nemesis {
   void Drop();
   void LeaveAStaleSurvivor();
   void Restore();
+  void RestoreElsewhere();
 
   Network& network_;
   sim::Simulator& simulator_;
