@@ -326,6 +326,14 @@ TEST_F(BatchRunnerTest, OnlyServersThatAnswerShowThatAFloorIsNotPublished) {
   EXPECT_EQ(patient.code(), Code::kVersionUnavailable);
 }
 
+TEST_F(BatchRunnerTest, ADozenSlowAnswersShowThatAFloorIsNotPublished) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
+  Go();
+  for (int answers = 0; answers < 12; ++answers, Wait(400ms)) HearViewsFor(20ms);
+  EXPECT_EQ(asked.code(), Code::kVersionUnavailable);
+}
+
 TEST_F(BatchRunnerTest, APauseOfTheReaderDoesNotShowThatAFloorIsNotPublished) {
   Begin(LookupPath::kDirect);
   const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});

@@ -1,7 +1,9 @@
 #include "engine/cache_keeper.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/cgroup.h"
 #include "engine/fake_cache_host.h"
 
 namespace sheaf {
@@ -137,6 +139,19 @@ TEST(CacheKeeper, AnOlderVersionGetsACacheOnceItIsReadMuchAndKeepsItWhileItIsRea
     EXPECT_EQ(host.CacheOf(1)->parts(1).large, host.CacheOf(2)->parts(1).large);
     EXPECT_EQ(host.Cached(2, 0, 7), RowOf(11, 7));
   });
+}
+
+// So many replies are a burst of work that a tenth of a processor cannot absorb.
+TEST(CacheKeeper, KnownGapUnderACpuQuotaItFetchesLessAtOnce) {
+  constexpr size_t kAtOnce = 16;  // as in a router
+  SetServerLimits({.cpus = 0.1});
+  FakeCacheHost host(kRowBytes, {.fills = {.lookups_at_once = kAtOnce, .bytes_per_s = 1'000'000'000}});
+  host.loop.Call([&] { host.holds_lookups = true; });
+  host.Publish({10, 20}, kLarge);
+  host.loop.Call([&] { host.keeper.SetLists(nullptr, FakeCacheHost::List(2, 0, 45'000, 0.3F)); });
+  const bool is_unpaced = host.Await([&] { return host.held.size() == kAtOnce; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_unpaced), "is_unpaced");
+  SetServerLimits({});
 }
 
 TEST(CacheKeeper, ABorrowedListStandsUntilTheRoutersOwnHasSeenAsMuch) {

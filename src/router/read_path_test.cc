@@ -315,7 +315,10 @@ TEST_P(ReadPathTest, AFloorIsMetThoughOnlyOneNodeHasHeardOfItsVersion) {
     Query query{{"a", {5}}};
     query.min_version = version;
     // The one node that has heard may be stalled while the others answer for a second.
-    ASSERT_TRUE(query.Ask(*client_).ok() || query.Ask(*client_).ok()) << version;
+    auto outcome = query.Ask(*client_);
+    if (outcome.status().code() == Code::kVersionUnavailable) outcome = query.Ask(*client_);
+    ASSERT_TRUE(outcome.ok()) << outcome.status().ToString();
+    ASSERT_EQ(outcome->version, version);
   }
 }
 

@@ -1,4 +1,5 @@
 // What docs/internals/read-policy.md promises. These runs are too long for the sanitizers.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/text.h"
@@ -62,6 +63,21 @@ TEST(ManyRoutersTest, ClientsLearnFromRoutersThatTheShardsAreOverloaded) {
   const Outcome outcome = Simulate(scenario);
   EXPECT_EQ(outcome.failure, "");
   EXPECT_GE(outcome.settled_on_time_rate, 0.8 * capacity);
+}
+
+// Each makes under three lookups a second, which is too few to learn from.
+TEST(QuietRankersTest, KnownGapThousandsKeepMostOfTheCapacityOnTimeUnderOverload) {
+  constexpr double kCapacity = 4400;
+  const Outcome outcome = Simulate({.rankers = 2500,
+                                    .rate = kCapacity / 2,
+                                    .deadline = 100ms,
+                                    .length = 10s,
+                                    .routers = 3,
+                                    .shard_machines = 1,
+                                    .trouble = Trouble::kSurge,
+                                    .surge = 3});
+  EXPECT_EQ(outcome.failure, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(outcome.settled_on_time_rate, 0.8 * kCapacity), "settled_on_time_rate");
 }
 
 TEST(SlowRoutersTest, ThousandsOfRankersLeaveAnOverloadedRouter) {
