@@ -4,6 +4,7 @@
 
 Several of these rules' tests had never been seen to fail. So a model forced each rule's condition to a constant, one at a time, and ran the leader's tests of
 publishing, seating, parking and retention. 36 of 50 were caught. The 14 marked † were not, and got a new or sharper test, which catches them. The simulation was not run against these.
+The four rules on holders that stay for a successor have since become [one](bugs/roll-through-hosts-loses-shard.md).
 
 | Rule | The first test that fails without it |
 |---|---|

@@ -4,8 +4,7 @@
 
 **Cause.** The leader released a draining holder as soon as it said that it lacked a copy, and a node with no duty is ready. [The earlier fix](roll-onto-small-nodes-loses-shard.md) kept only a holder that refused or stalled.
 
-**Fix.** One rule covers all three: no holder without a seat is released while its version lacks copies and a seat is being filled, unless nobody may have the rows.
-A successor or a source that is silent for less than `replace_after_s` still counts, since a release is final.
+**Fix.** [One rule](roll-through-hosts-loses-shard.md) covers all three. A source that is silent for less than `replace_after_s` still counts, since a release is final.
 
 **Cost.** An emptied, draining node fetches copies that it will soon drop.
 

@@ -130,6 +130,8 @@ void DurabilityWatch::UnlistFailedStandIns(Term& term, DraftRecord& draft, uint3
     const CopyReport* copy = term.fleet.FindCopy(name, draft.candidate->manifest.identity, shard);
     if (copy == nullptr || copy->state == CopyState::kHeld || Lists(term.catalog.replicas[shard], name))
       return false;
+    // Its duty for the source passes on, and ends as that would.
+    if (Restores(draft.kind) && term.headway.StartedAsHolder(name, shard, term.fleet)) return false;
     if (IsRefusal(copy->error)) {
       term.headway.NoteRefusal(name, shard);
     } else if (HasStalled(term, draft, name, shard) && !WorksUncounted(copy)) {

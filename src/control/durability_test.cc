@@ -532,6 +532,7 @@ TEST(Handover, AnEmptiedDrainingNodeStaysAHolderWhileItsSuccessorFills) {
     successor.advances = true;
     cluster.Run(1s);
     ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0"}).ok());
+    cluster.Restart("s0r0");
     cluster.Run(5s);
     for (const std::string& name : silent) cluster.nodes[name].running = false;
     cluster.Run(5s);
@@ -539,12 +540,46 @@ TEST(Handover, AnEmptiedDrainingNodeStaysAHolderWhileItsSuccessorFills) {
       cluster.nodes[name].lost = {cluster.Saved().Current()->manifest.identity};
     cluster.Run(10s);
     EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r0"));
-    for (const std::string& name : silent) cluster.nodes[name].running = true;
+    for (const std::string& name : silent) cluster.Restart(name);
     for (const char* name : {"s0r1", "spare"}) cluster.nodes[name].lost.clear();
     successor.stalled = false;
     cluster.Run(10s);
     EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("s0r0")));
   }
+}
+
+TEST(Handover, ASeatedNodeThatReturnsWithNoRoomForItsParkedCopyStaysAHolderUntilThatIsMadeUp) {
+  for (const bool elects : {false, true}) {
+    TestCluster cluster(2);
+    ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
+    cluster.nodes["s0r2"].running = false;
+    cluster.Run(70s);
+    const VersionRecord version = *cluster.Saved().Current();
+    const std::string stand_in = version.holders[0].back();
+    ASSERT_TRUE(stand_in.starts_with("s1"));
+    for (const char* name : {"s1r0", "s1r1", "s1r2"}) cluster.nodes[name].free_disk_bytes = 1;
+    cluster.Restart(stand_in);
+    cluster.nodes[stand_in].short_of_memory_for[version.manifest.identity] = 1s;
+    if (elects) cluster.Elect();
+    cluster.Run(10s);
+    EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains(stand_in));
+    cluster.AddNode("spare");
+    cluster.Run(70s);
+    EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains(stand_in)));
+  }
+}
+
+TEST(Handover, ARollbackKeepsAnEmptiedHolderOfItsTarget) {
+  Cluster cluster;
+  cluster.AddSlowSpare("spare").advances = true;
+  cluster.DrainAndUndrain({"s0r0"});
+  cluster.Restart("s0r0");
+  cluster.nodes["s0r0"].copies.clear();
+  cluster.nodes["s0r0"].refusal = {Code::kNoSpace, "short of memory"};
+  cluster.Run(5s);
+  ASSERT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
+  cluster.Run(5s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r0"));
 }
 
 TEST(Handover, StandInsThatStallDoNotPileUp) {

@@ -19,7 +19,33 @@ bool IsRefusal(const Status& error) {
   return error.code() == Code::kIoError || error.code() == Code::kNoSpace;
 }
 
+void Headway::NoteStarts(const Catalog& catalog, const Fleet& fleet) {
+  std::erase_if(starts_, [&](const auto& start) {
+    const auto node = fleet.nodes().find(start.first);
+    return node == fleet.nodes().end() || node->second.incarnation != start.second.incarnation;
+  });
+  std::set<std::string> started;
+  for (const auto& [name, node] : fleet.nodes()) {
+    if (starts_.try_emplace(name, Start{node.incarnation}).second) started.insert(name);
+  }
+  if (started.empty()) return;
+  for (const VersionRecord& version : catalog.versions) {
+    for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+      for (const std::string& name : version.holders[shard]) {
+        if (started.contains(name)) starts_[name].shards.insert(shard);
+      }
+    }
+  }
+}
+
+bool Headway::StartedAsHolder(const std::string& name, uint32_t shard, const Fleet& fleet) const {
+  const auto start = starts_.find(name);
+  return start == starts_.end() || start->second.incarnation != fleet.nodes().at(name).incarnation ||
+         start->second.shards.contains(shard);
+}
+
 void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
+  NoteStarts(catalog, fleet);
   const Duration elapsed =
       std::min(fleet.now() - std::exchange(reviewed_at_, fleet.now()), kLongestReviewGap);
   decltype(repairs_) repairs;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -36,6 +37,10 @@ class Headway {
   bool HadSetback(const std::string& name) const { return setbacks_.contains(name); }
   bool HadSetbackLately(const std::string& name) const;
 
+  // Whether the node was a holder of the shard when this leader first heard its present process. Then its
+  // disk may have had a copy until that process started.
+  bool StartedAsHolder(const std::string& name, uint32_t shard, const Fleet& fleet) const;
+
   // A node had no room to park the shard.
   void NoteRefusal(const std::string& name, uint32_t shard) { refusals_[{name, shard}] = reviewed_at_; }
   bool RefusedLately(const std::string& name, uint32_t shard) const {
@@ -57,7 +62,15 @@ class Headway {
     bool of_disk = false;
   };
 
+  struct Start {
+    Uid incarnation;
+    std::set<uint32_t> shards;
+  };
+
+  void NoteStarts(const Catalog& catalog, const Fleet& fleet);
+
   Time reviewed_at_;
+  std::map<std::string, Start> starts_;
   std::map<std::pair<NodeAndShard, std::string>, Repair> repairs_;  // by model too
   std::map<std::string, Setback> setbacks_;
   std::map<NodeAndShard, Time> refusals_;

@@ -154,18 +154,6 @@ bool NeededByDraft(const Catalog& catalog, const std::string& name, uint32_t sha
   });
 }
 
-// A rollout must not get past a node whose seat is still being filled, and only a duty keeps that unready.
-bool AwaitsSuccessor(const Term& term, const VersionRecord& version, uint32_t shard,
-                     const std::string& name) {
-  const auto is_filling = [&](const std::string& replica) {
-    return term.fleet.SilentFor(replica) <= term.options.replace_after &&
-           !LastHeld(term, replica, version, shard);
-  };
-  return CountHeld(term, version, shard) < term.catalog.replica_count &&
-         std::ranges::any_of(term.catalog.replicas[shard], is_filling) &&
-         !SeatsByNode(term.catalog).contains(name);
-}
-
 // A holder that is silent for a while may yet give it.
 bool MayHaveSource(const Term& term, const VersionRecord& version, uint32_t shard) {
   return std::ranges::any_of(version.holders[shard], [&](const std::string& name) {
@@ -182,7 +170,8 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
     if (holders == replicas) continue;
     const bool is_replicated =
         ReplicasHold(term, version.manifest.identity, shard) && !HasJustMoved(term, shard);
-    const bool has_source = MayHaveSource(term, version, shard);
+    const bool is_short =
+        CountHeld(term, version, shard) < term.catalog.replica_count && MayHaveSource(term, version, shard);
     std::erase_if(holders, [&](const std::string& name) {
       if (Lists(replicas, name) || NeededByDraft(term.catalog, name, shard)) return false;
       const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
@@ -196,8 +185,9 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
                            term.headway.StalledFor(name, shard, version.manifest.model) > kLongestStall;
       if (refused) term.headway.NoteRefusal(name, shard);
       if (stalled) term.headway.NoteSetback(name, term.fleet);
+      // A rollout must not get past a node that it has emptied, and only a duty keeps that unready.
       const bool gives_up = (leaves_nothing || refused || stalled) &&
-                            !(has_source && AwaitsSuccessor(term, version, shard, name));
+                            !(is_short && term.headway.StartedAsHolder(name, shard, term.fleet));
       if (!is_replicated && !gives_up) return false;
       term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
       version.released[shard].push_back(name);
