@@ -5,7 +5,8 @@ The first was known from a model's reading of the code, and a model tester of th
 A client now warns its host's log from two weeks ahead, every six hours, as it looks for renewed files. Without a log it stays silent, as promised. A controller reads its etcd files every 30 s, and
 gives a gauge, which the alert covers, and a warning in `status`.
 
-**What remains.** A gRPC caller runs none of Sheaf's code, and etcd's members are not Sheaf's processes, so neither is warned. A router could log its callers' dates, but does not.
-`test_somebody_is_told_that_a_grpc_callers_certificate_ends_soon` is expected to fail.
+A gRPC caller runs none of Sheaf's code, so its router logs the warning, once in six hours for each holder: `test_a_router_warns_once_that_a_grpc_callers_certificate_ends_soon`.
+
+**What remains.** etcd's members are not Sheaf's processes, and nothing warns of their certificates.
 
 Tests: `SecurityTest.AClientsLogIsToldOnceThatItsCertificateEndsSoon`, `test_a_controller_says_that_its_certificate_for_etcd_ends_soon`, and the alert's.

@@ -15,6 +15,9 @@ connected to two healthy replicas.
 
 **Cost.** While a reader gets only doubtful answers, it probes each unhealthy server up to four times a second.
 
-**Left.** A server that mended within the last 250 ms may not be asked. A client's metrics give a server's last word, however old. `CutOffNodeTest.KnownGap*` pin both.
+**Left.** A server that mended within the last 250 ms may not be asked.
+
+**Later.** A client's metrics gave a server's last word, however old. Reading them now probes each server that said it was broken, so the next reading is right.
+Letting the word expire would have shown a server that is still cut off as serving. `test_an_idle_clients_metrics_learn_that_a_node_has_mended` failed without the probe.
 
 **Test.** `CutOffNodeTest.AnotherThatSaidSoOnlyEarlierIsAskedAgain`.

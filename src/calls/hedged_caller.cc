@@ -244,6 +244,15 @@ void HedgedCaller::LookAfter(PeerId id, Time now) {
   }
 }
 
+void HedgedCaller::AskBrokenPeersAgain(Time now) {
+  for (PeerId id = 0; id < peers_.size(); ++id) {
+    Peer& peer = peers_[id];
+    if (peer.connected && peer.attempts.empty() && peer.health.MayHaveMended(now) &&
+        peer.health.TakeProbe(now))
+      Probe(id, now);
+  }
+}
+
 // Its calls go on at their next tick.
 void HedgedCaller::Replace(PeerId id, Time now) {
   const Time lost_at = now - SilenceOf(peers_[id], now);

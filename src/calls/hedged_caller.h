@@ -148,6 +148,9 @@ class HedgedCaller {
   void Tick(Time now);
   Time next_tick() const { return std::min(sweep_at_, active_.empty() ? kNever : next_tick_); }
 
+  // Otherwise a peer that last said it was broken is asked again only when a call has need of it.
+  void AskBrokenPeersAgain(Time now);
+
   // A thread that has slept finds none of this in the processor's caches.
   [[gnu::always_inline]] void Prefetch(PeerId peer) const {
     PrefetchBytes(&peers_[peer], sizeof(Peer) + kCacheLineBytes);

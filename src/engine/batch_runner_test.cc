@@ -189,6 +189,7 @@ class BatchRunnerTest : public testing::Test,
   }
   void Disconnect(PeerId peer) { caller_.OnDisconnected(peer, {Code::kUnavailable, "reset"}, now_); }
   void DialForTheFirstTime(PeerId peer) { caller_.OnFirstDial(peer, now_); }
+  void AskBrokenPeersAgain() { caller_.AskBrokenPeersAgain(now_); }
   PeerState StateOf(PeerId peer) const { return CallExplainer(caller_).ConditionOf(peer, now_).state; }
   static ShardCallHeader HeaderOf(const Sent& sent) { return ShardCall::Parse(sent.payload)->header; }
   PeerId OwnLanesNode() {
@@ -1126,7 +1127,7 @@ TEST_F(CutOffNodeTest, AnotherThatHasOnlyJustMendedIsNotAskedSoTheAnswerIsMarked
   EXPECT_TRUE(asked.is_marked()) << "on the word of the one that is still cut off";
 }
 
-TEST_F(CutOffNodeTest, KnownGapItsLastWordStaysInTheMetricsHoweverOld) {
+TEST_F(CutOffNodeTest, ItsLastWordStaysInTheMetricsOnlyUntilTheyAreRead) {
   Ask("wide", 1, {.deadline = 1s});
   Go();
   ASSERT_THAT(AnswerAllInDoubt(), UnorderedElementsAre(0, 1));
@@ -1139,6 +1140,10 @@ TEST_F(CutOffNodeTest, KnownGapItsLastWordStaysInTheMetricsHoweverOld) {
   }
   EXPECT_THAT((std::array{StateOf(0), StateOf(1)}),
               UnorderedElementsAre(PeerState::kServing, PeerState::kUnhealthy));
+  AskBrokenPeersAgain();
+  ASSERT_THAT(probes_, SizeIs(1));
+  Reply(std::exchange(probes_, {}).front(), Bytes());
+  EXPECT_THAT((std::array{StateOf(0), StateOf(1)}), testing::Each(PeerState::kServing));
 }
 
 TEST_F(BatchRunnerTest, ACachedLookupFindsTheLoneSurvivorWhicheverThatIs) {

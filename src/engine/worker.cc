@@ -146,7 +146,10 @@ Worker::Progress Worker::progress() {
 std::vector<PeerMetrics> Worker::PeerStates() {
   std::vector<PeerMetrics> states;
   loop_->Call([&] {
-    if (parts_) states = parts_->links.States(Now());
+    if (!parts_) return;
+    states = parts_->links.States(Now());
+    parts_->links.caller().AskBrokenPeersAgain(Now());
+    Await();
   });
   return states;
 }

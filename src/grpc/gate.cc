@@ -1,5 +1,9 @@
 #include "grpc/gate.h"
 
+#include <map>
+#include <mutex>
+
+#include "base/log.h"
 #include "base/status.h"
 #include "net/keyring.h"
 
@@ -7,6 +11,18 @@ namespace sheaf {
 namespace {
 
 constexpr int64_t kNoticeS = 10;
+constexpr Duration kWarnEvery = 6h;
+
+// A gRPC caller runs none of Sheaf's code, so only its router can tell.
+void WarnOfExpiry(const Grant& grant, std::chrono::seconds left) {
+  static std::mutex mutex;
+  static std::map<std::string, Time> warned_at;  // by holder
+  const std::lock_guard lock(mutex);
+  std::erase_if(warned_at, [now = Now()](const auto& each) { return now - each.second > kWarnEvery; });
+  if (!warned_at.emplace(grant.holder, Now()).second) return;
+  LogWarning("the certificate of gRPC caller ", grant.holder, ", or its authority's, expires in ",
+             left / 1min, " minutes");
+}
 
 }  // namespace
 
@@ -33,6 +49,11 @@ Status GrpcGate::Admit(Rights rights, Grant& grant) {
   if (const Status valid = grant.CheckExpiry(); !valid.ok()) {
     ExpiredCertificates().Add();
     return {Code::kPermissionDenied, valid.message()};
+  }
+  if (const std::chrono::seconds left(grant.expires_unix_s - time(nullptr));
+      left < Keyring::kWarnAhead && Now() >= next_warning_) {
+    next_warning_ = Now() + kWarnEvery;
+    WarnOfExpiry(grant, left);
   }
   if ((grant.rights & rights) != 0) return {};
   return Error(Code::kPermissionDenied, "the caller's certificate lacks the ", DescribeRights(rights),

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/clock.h"
 #include "net/security.h"
 
 namespace sheaf {
@@ -37,6 +38,7 @@ class GrpcGate {
   std::shared_ptr<const Keys> judged_by_;
   uint64_t judged_at_change_ = 0;
   Result<Grant> verdict_ = Grant();
+  Time next_warning_;
   const int64_t began_unix_s_ = time(nullptr);
   std::optional<Grant> last_genuine_;
   bool disowned_ = false;

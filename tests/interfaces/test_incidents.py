@@ -122,6 +122,37 @@ def test_a_publisher_is_told_that_it_lacks_the_right(cluster: Cluster, command: 
     ask(cluster, *command.split())
 
 
+def test_a_router_warns_once_that_a_grpc_callers_certificate_ends_soon(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    messages = load_messages(tmp_path)
+    for name, days in (("ending", 1), ("lasting", 30)):
+        run(
+            SHEAF,
+            "certs",
+            "--dir",
+            cluster.folder / "certs",
+            "--name",
+            name,
+            "--right",
+            "read",
+            "--days",
+            days,
+        )
+    for name in ("lasting", "ending", "ending"):
+        caller = Caller(cluster, messages, cluster.certificate(name))
+        with caller.channel:
+            caller.lookup(("t", [1]), min_version=0)
+
+    def warned() -> list[str]:
+        return re.findall(
+            r"gRPC caller (\w+), .* expires", (cluster.folder / "logs/router-0.log").read_text()
+        )
+
+    wait_until(lambda: bool(warned()))
+    assert warned() == ["ending"]
+
+
 def test_sighup_ends_no_server(cluster: Cluster) -> None:
     before = cluster.processes()
     for process in before:
