@@ -1,7 +1,7 @@
 # A rollout through a shard's hosts erased the current version
 
 **Found by** a model tester. New nodes had the only copies of a relieved shard, beside their own. They were replaced in turn by empty ones with room for one shard, and each was ready within 2 s.
-It was the third loss of its kind, after [small nodes](roll-onto-small-nodes-loses-shard.md) and [draining ones](roll-through-draining-nodes-loses-shard.md). A paused successor and a rollback were two more leads.
+It was the third loss of its kind, after [small nodes](roll-onto-small-nodes-loses-shard.md) and [draining ones](roll-through-draining-nodes-loses-shard.md). Dead successors were a fourth trigger, and a paused successor and a rollback two more leads.
 
 **Cause.** The leader releases a stand-in that cannot make its copy, so that it is not unready for ever. It told an emptied holder from such a stand-in by its seat and by its successor's state, and each guess had an exception.
 
