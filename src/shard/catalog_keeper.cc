@@ -61,6 +61,10 @@ void CatalogKeeper::OfferSpare() {
   Offer(Encode(*spare));
 }
 
+void CatalogKeeper::RenewSpare() {
+  if (spared_.published == 0 && unread_.ok() && !IsDirty()) WriteSpare();
+}
+
 Status CatalogKeeper::TakeStored(Result<Catalog> catalog, bool synced, DiskTraces traces) {
   unread_ = {};
   if (MayReadLater(catalog.status()) || traces.AreHidden()) {
@@ -270,6 +274,7 @@ void CatalogKeeper::StoreNow() {
 }
 
 void CatalogKeeper::Scrub() {
+  spared_ = {};
   if (empty() || IsDirty()) return;
   context_.host.Compute(
       Lane::kCatalog,

@@ -207,6 +207,7 @@ void NodeAgent::KeepWatchingDisk() {
   GuardDisk();
   MendMemory();
   TendUnreadRecords();
+  if (link_.vouched()) catalogs_.RenewSpare();
   disk_watch_.Tick(DiskRefusal());
   context_.host.After(kDeclareInterval, [this] { KeepWatchingDisk(); });
 }

@@ -10,6 +10,7 @@ namespace {
 class NodeLeaseTest : public NodeTest {
  protected:
   void SetUp() override {
+    options_.scrub_interval = 1min;
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
       if (!leads_) return reply(Status(Code::kNotLeader, "no leader"));
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
@@ -199,6 +200,17 @@ TEST_F(NodeLeaseTest, AWitnessWhoseWriteHangsSaysThatItIsFailing) {
   for (const bool failing : {false, true, false}) {
     Lead();
     EXPECT_EQ(failing_["a"], failing);
+  }
+}
+
+TEST_F(NodeLeaseTest, ASpareCatalogThatIsMissingIsWrittenAfterAStartOrAScrub) {
+  Lead();
+  for (const bool restarts : {true, false}) {
+    ASSERT_TRUE(nodes_[0]->disk().Remove(kSpareCatalogFile).ok());
+    restarts ? Restart(0) : simulator_.RunFor(3 * options_.scrub_interval);
+    const Result<Catalog> spare = ReadSpareCatalog(nodes_[0]->disk());
+    ASSERT_TRUE(spare.ok()) << restarts;
+    EXPECT_EQ(spare->stamp, catalog().stamp);
   }
 }
 
