@@ -14,11 +14,13 @@ constexpr Duration kRenewInterval = 400ms;
 
 }  // namespace
 
-Leadership::Leadership(KvStore& kv, std::string controller, std::string cluster_name, Events events)
+Leadership::Leadership(KvStore& kv, std::string controller, std::string cluster_name, Events events,
+                       std::function<Duration()> time_suspended)
     : kv_(kv),
       controller_(std::move(controller)),
       cluster_name_(std::move(cluster_name)),
       events_(std::move(events)),
+      time_suspended_(std::move(time_suspended)),
       standing_(Code::kUnavailable, "etcd has not answered yet"),
       thread_([this] { Run(); }) {}
 
@@ -121,9 +123,14 @@ void Leadership::Renew(const std::stop_token& stop, const CatalogStore& store) {
 // old.
 void Leadership::Confirm(const std::stop_token& stop, const CatalogStore& store) {
   NameThread("etcd-quorum");
+  Duration suspended = time_suspended_();
   do {
     const Time sent = LeaseNow();
     const Status status = store.Confirm();
+    // If etcd slept too, the lease is intact, and yet the cluster may have gone on with another etcd.
+    const Duration before = std::exchange(suspended, time_suspended_());
+    if (suspended - before > kLeaderLease)
+      return SetStanding({Code::kNotLeader, "its machine was suspended"});
     if (status.ok()) {
       confirmed_until_ = sent + kLeaderLease;
     } else if (!stop.stop_requested() && (status.code() == Code::kNotLeader ||

@@ -27,7 +27,8 @@ class Leadership {
   };
 
   // `kv` must outlive this.
-  Leadership(KvStore& kv, std::string controller, std::string cluster_name, Events events);
+  Leadership(KvStore& kv, std::string controller, std::string cluster_name, Events events,
+             std::function<Duration()> time_suspended = TimeSuspended);
   ~Leadership();
 
   // Between `elected` and the return of `deposed`, one write at a time. It ends in `saved` or `deposed`.
@@ -39,7 +40,7 @@ class Leadership {
   // Why the last campaign failed; ok while leading. kConflict means that another controller leads.
   Status standing() const;
   // The lease in etcd does not end before this.
-  Time lease_end() const { return std::min<Time>(renewed_until_, confirmed_until_) - TimeSuspended(); }
+  Time lease_end() const { return std::min<Time>(renewed_until_, confirmed_until_) - time_suspended_(); }
 
  private:
   void Run();
@@ -55,6 +56,7 @@ class Leadership {
   const std::string controller_;
   const std::string cluster_name_;
   const Events events_;
+  const std::function<Duration()> time_suspended_;
   std::atomic<Time> renewed_until_{};          // both are by LeaseNow()
   std::atomic<Time> confirmed_until_{};        // by a quorum of etcd
   std::atomic<int64_t> catalog_revision_ = 0;  // the store's

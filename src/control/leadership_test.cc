@@ -95,6 +95,18 @@ TEST(Leadership, RenewalsWithoutAQuorumKeepNobodyLeading) {
   EXPECT_LE(leadership.lease_end(), lost_at + kLeaderLease);
 }
 
+TEST(Leadership, ASuspensionEndsTheTermThoughEtcdKeptTheLease) {
+  LeaseKeepingKvStore etcd;
+  std::promise<void> deposed;
+  std::once_flag once;
+  std::atomic<int> readings = 0;
+  const Leadership leadership(
+      etcd, "controller", "",
+      {[](const EtcdRecord&) {}, [] {}, [&] { std::call_once(once, [&] { deposed.set_value(); }); }},
+      [&] { return readings++ == 0 ? 0h : 1h; });
+  EXPECT_EQ(deposed.get_future().wait_for(60s), std::future_status::ready);
+}
+
 // One term, in which the test says how etcd answers each renewal, and each read of the leader's key.
 class ConfirmationTest : public testing::Test, private FakeKvStore {
  protected:

@@ -55,6 +55,30 @@ TEST_F(LeaseTermsTest, ALeaderThatHasLostMostWitnessesVouchesForNoNode) {
   EXPECT_FALSE(nodes["s0r0"].last_reply.vouches);
 }
 
+TEST_F(LeaseTermsTest, NorDoesOneThatWakesWithTheirHeartbeatsStillInItsHands) {
+  nodes["s0r1"].running = nodes["s0r2"].running = false;
+  now += kProofLasts;
+  nodes["s0r0"].last_reply = {};
+  Step();
+  ASSERT_NE(nodes["s0r0"].last_reply.session, 0U);
+  EXPECT_FALSE(nodes["s0r0"].last_reply.vouches);
+}
+
+TEST_F(LeaseTermsTest, APublishOutwaitsTheLeaseThatSuchALeaderMayHaveGivenARouter) {
+  router_version.reset();
+  for (auto& [name, node] : nodes) node.running = false;
+  Elect();
+  Run(1min);
+  for (auto& [name, node] : nodes) {
+    node.running = true;
+    node.waiting = false;
+  }
+  const Time turned = now;
+  Run(1s);
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  EXPECT_GT(now - turned, kProofLasts + kRouterLease);
+}
+
 TEST_F(LeaseTermsTest, APublishOutwaitsALeaderThatTheWitnessesHaveOnlyJustLeft) {
   router_version.reset();
   for (auto& [name, node] : nodes) node.running = false;
@@ -97,6 +121,19 @@ TEST_F(LeaseTermsTest, ANodeIsNotForgottenWhileItHasALease) {
   const Time cut = now;
   RunUntil([&] { return CallOnce(kChangeNode, ChangeNode{"spare", NodeAction::kForget}).ok(); });
   EXPECT_GT(now - cut, kNodeLease);
+}
+
+TEST_F(LeaseTermsTest, NorWhileTheWitnessesGiveItOne) {
+  AddNode("spare");
+  Run(10s);
+  nodes["spare"].running = false;
+  nodes["s0r1"].leased = {{"spare", 1}};
+  Run(10s);
+  const ChangeNode forget{"spare", NodeAction::kForget};
+  EXPECT_THAT(CallOnce(kChangeNode, forget), FailsWith(Code::kNotLeader, "on its lease"));
+  nodes["s0r1"].leased = {};
+  Run(2s);
+  EXPECT_TRUE(CallOnce(kChangeNode, forget).ok());
 }
 
 TEST_F(LeaseTermsTest, ALimitIsConfirmedOnlyOnceMostWitnessesHaveStoredIt) {

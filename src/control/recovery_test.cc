@@ -172,7 +172,12 @@ TEST_F(Recovery, ASpareThatHasTheCatalogOfARestoredCopyDisplacesNoProvenLeader) 
               ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
 }
 
-TEST_F(Recovery, NorDoesOneWithTheCatalogOfACopyOfASingleDisk) {
+class CopyOfASingleDisk : public Recovery, public testing::WithParamInterface<int> {};
+
+// With new machines of its own, most of its witnesses are nobody's copies.
+INSTANTIATE_TEST_SUITE_P(NewMachines, CopyOfASingleDisk, testing::Values(0, 2));
+
+TEST_P(CopyOfASingleDisk, DisplacesNoProvenLeaderThroughASpare) {
   AddNode("spare");
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
   Run(1s);
@@ -182,8 +187,10 @@ TEST_F(Recovery, NorDoesOneWithTheCatalogOfACopyOfASingleDisk) {
   LeaveOnly("s0r0");
   nodes["s0r0"].description.info.address = "elsewhere:2";
   Restart("s0r0");
+  for (int i = 0; i < GetParam(); ++i) AddNode(Cat("new", i));
   EraseEtcd();
   ASSERT_TRUE(Decide({.accept_loss = {"s0r1", "s0r2"}}).ok());
+  Run(GetParam() == 0 ? 0s : 2 * options.replace_after);
   const Catalog rehearsed = Saved();
 
   nodes = original;

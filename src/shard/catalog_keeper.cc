@@ -274,8 +274,12 @@ void CatalogKeeper::StoreNow() {
 }
 
 void CatalogKeeper::Scrub() {
-  spared_ = {};
   if (empty() || IsDirty()) return;
+  context_.host.Compute(
+      Lane::kCatalog, [&env = env_] { return ReadSpareCatalog(env).ok(); },
+      [this](bool is_sound) {
+        if (!is_sound) spared_ = {};
+      });
   context_.host.Compute(
       Lane::kCatalog,
       [&env = env_, stamp = stored_->stamp]() -> Status {

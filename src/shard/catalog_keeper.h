@@ -53,8 +53,8 @@ class CatalogKeeper {
   void ReadAhead(const BytePatch& patch, std::function<void()> done);
   // The node has asked its peers. It takes the spare that Load found, if that is newer than all else.
   void OfferSpare();
-  // A leader has vouched for the known catalog. Writes the spare, unless this process has since the last
-  // scrub.
+  // A leader has vouched for the known catalog. Writes the spare, unless this process has and it is
+  // still sound.
   void RenewSpare();
   // Takes those that the known catalog lacks.
   void Learn(std::span<const CopyChecksum> checksums);

@@ -282,7 +282,7 @@ bool Gossip::MayJoin(const CatalogNews& news) {
 
 void Gossip::BeginRound() {
   leases_.Expire(context_.host.Now());
-  catching_up_ = IsCatchingUp() && context_.host.LeaseNow() >= LeaseEnd();
+  catching_up_ = MayHaveBeenLost();
   round_began_ = context_.host.LeaseNow();
   if (link_.vouched() && !catalogs_.empty()) {
     compared_ = true;

@@ -58,6 +58,8 @@ class Gossip {
   // with proof may speak for them. A witness that has restarted may have forgotten a publish, so until it has
   // had a lease its word counts only if all the others answer too, from their own disks.
   Time LeaseEnd() const;
+  // Whether it has had no lease since it started or was frozen. Its loss may have been accepted meanwhile.
+  bool MayHaveBeenLost() const { return IsCatchingUp() && context_.host.LeaseNow() >= LeaseEnd(); }
   // For the leader, whose publishes must outwait the peers that this node has kept from saying so.
   LeasedVersions leased() const { return leases_.Outstanding(context_.host.Now()); }
   // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster,

@@ -411,6 +411,7 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
         "nothing shows whose disk it has, so it changes no file: if that lasts, give it an empty one");
   }
   heartbeat.required = read_path_.news().required();
+  heartbeat.catching_up = heartbeat.catching_up || gossip_.MayHaveBeenLost();
   heartbeat.leased = gossip_.leased();
   heartbeat.has_met_heir = gossip_.HasMetHeir();
   if (heartbeat.has_met_heir) {

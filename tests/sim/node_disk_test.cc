@@ -42,7 +42,10 @@ class NodeDiskTest : public NodeTest {
   }
 
   // Earlier releases left none.
-  void RemoveFolderMark() { ASSERT_TRUE(disk().Remove(FilesNamed("cluster-").at(0)).ok()); }
+  void RemoveFolderMark() {
+    ASSERT_TRUE(disk().Remove(FilesNamed("cluster-").at(0)).ok());
+    ASSERT_TRUE(disk().SyncFolder().ok());
+  }
 
   void KillAll() {
     for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);

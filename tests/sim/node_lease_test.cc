@@ -91,6 +91,40 @@ TEST_F(NodeLeaseTest, NorDoThoseThatCrashedWithARemovalOnlyInTheirRecords) {
   EXPECT_EQ(CountUnmarked(), 0);
 }
 
+TEST_F(NodeLeaseTest, BesideALeaderTheyStillVouchForANodeThatHasLostIt) {
+  network_.Cut("a", "test");
+  Catalog save = catalog();
+  ++save.stamp.revision.sequence;
+  save.removals = {{4, 4}};
+  answer_.to_witness = Encode(save);
+  Lead();
+  EXPECT_EQ(CountUnmarked(), 3);
+}
+
+TEST_F(NodeLeaseTest, ANodeThatIsNotListedHasNoLease) {
+  options_.self.info = {"d", "host-d"};
+  SimNode unlisted(simulator_, network_, options_, [](const Catalog&) {});
+  unlisted.Start();
+  Lead();
+  ASSERT_EQ(unlisted.agent().catalog().stamp, catalog().stamp);
+  EXPECT_TRUE(MayBeStale(unlisted.health()));
+}
+
+TEST_F(NodeLeaseTest, AWitnesssWordIsAsOldAsTheQuestion) {
+  const Result<Bytes> word = Call(1, kCompareCatalogs, Encode(CatalogNews{catalog().stamp}));
+  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
+  std::optional<Time> asked_at;
+  network_.Listen("host-b", life_, [&](uint16_t, const Bytes&, const ReplyTask& reply) {
+    if (std::exchange(asked_at, asked_at.value_or(simulator_.now()))) return;
+    simulator_.After(life_, kCompareTimeout - 100ms, [&word, reply] { reply(word); });
+  });
+  while (!asked_at) simulator_.RunFor(1ms);
+  simulator_.RunFor(kAnswerLasts - 100ms);
+  EXPECT_EQ(CountUnmarked(), 1);
+  simulator_.RunFor(100ms);
+  EXPECT_EQ(CountUnmarked(), 0);
+}
+
 TEST_F(NodeLeaseTest, ASaveThatChangesNoAnswerMarksNone) {
   LoseLeaderWhileSaving([](Catalog& save) { save.keep_versions = 9; });
   EXPECT_EQ(CountUnmarked(), 3);
@@ -116,6 +150,24 @@ TEST_F(NodeLeaseTest, NodesThatALeaderRefusesServeOnlyWithAMark) {
   Lead();
   EXPECT_EQ(CountUnmarked(), 0);
   EXPECT_TRUE(Call(0, kGetView, Encode(GetViewRequest())).ok());
+}
+
+TEST_F(NodeLeaseTest, TheyGiveNoLeaseToAPeerThatTheLeaderHasNotReached) {
+  network_.Cut("a", "test");
+  answer_ = {.refusal = {kOtherCluster, "another cluster"}};
+  Lead();
+  EXPECT_TRUE(MayBeStale(nodes_[0]->health()));
+}
+
+TEST_F(NodeLeaseTest, OneThatIsRefusedLosesItsLeaseAtOnceAndTakesNoneFromItsPeers) {
+  Lead();
+  for (const char* name : {"b", "c"}) network_.Cut(name, "test");
+  answer_ = {.refusal = {kOtherCluster, "another cluster"}};
+  simulator_.RunFor(kHeartbeatHold);
+  EXPECT_TRUE(MayBeStale(nodes_[0]->health()));
+  Lead();
+  EXPECT_TRUE(MayBeStale(nodes_[0]->health()));
+  EXPECT_EQ(CountUnmarked(), 2);
 }
 
 TEST_F(NodeLeaseTest, NodesThatWereLeftOutOfARestoreGiveWayToIt) {
@@ -267,6 +319,9 @@ TEST_F(NodeLeaseTest, AMemberThatHasGoneOverToACopyTakesNoOtherWithIt) {
 
 TEST_F(NodeLeaseTest, NorDoesOneThatHearsTheSameDiskElsewhere) {
   EXPECT_FALSE(TakesFromCaller(Rehearsed()));
+  Catalog of_the_same_leader = Rehearsed();
+  of_the_same_leader.stamp.revision = {catalog().stamp.revision.epoch, catalog().stamp.revision.sequence + 1};
+  EXPECT_FALSE(TakesFromCaller(of_the_same_leader));
   nodes_[2]->Kill(/*power_cut=*/false);
   simulator_.RunFor(kAmpleTime);
   EXPECT_TRUE(TakesFromCaller(Rehearsed())) << "c has moved, and the loss of a and b was accepted";

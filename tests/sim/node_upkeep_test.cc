@@ -49,7 +49,10 @@ TEST_F(NodeUpkeepTest, TheSpareCatalogHasEachVersionThatTheNodeHasShown) {
   TellAll();
   while (nodes_[0]->agent().catalog().stamp.published < 2) simulator_.RunFor(10us);
   for (const auto& node : nodes_) node->Kill(/*power_cut=*/true);
-  nodes_[0]->disk().Corrupt(kCatalogSnapshotFile, 40);
+  ASSERT_TRUE(nodes_[0]->disk().Corrupt(kCatalogSnapshotFile, 40));
+  const Result<Catalog> spare = ReadSpareCatalog(nodes_[0]->disk());
+  ASSERT_TRUE(spare.ok());
+  EXPECT_EQ(spare->stamp.published, 2);
   Restart(0);
   EXPECT_EQ(nodes_[0]->agent().catalog().stamp.published, 2);
   EXPECT_EQ(Read(0, version), "201");

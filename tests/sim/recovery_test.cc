@@ -275,6 +275,20 @@ TEST_P(RecoveryTest, KnownGapNodesThatWereOnlyCutOffVouchAfterTheirLossIsAccepte
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(Node(seated[1]).health())), "MayBeStale");
 }
 
+TEST_P(RecoveryTest, WitnessesThatWereFrozenWithTheirLeaderAwaitTheOneThatWasNot) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  Kill({seated[0]});
+  const Time wake_at = world_->simulator.now() + kAmpleTime;
+  for (const std::string& name : AllBut({seated[0]})) Node(name).life().paused_until = wake_at;
+  for (const auto& controller : world_->controllers) controller->life().paused_until = wake_at;
+  Wait();
+  EXPECT_EQ(Publish(), 0);
+  EXPECT_TRUE(MayBeStale(Node(seated[1]).health()));
+  Start({seated[0]});
+  EXPECT_NE(Publish(), 0);
+}
+
 TEST_P(RecoveryTest, ADraftThatTheLostNodesMayHavePublishedIsNotPublishedAgain) {
   Found({.shards = 1, .replicas = 3});
   const Names seated = Seated(0);
