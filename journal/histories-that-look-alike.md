@@ -44,11 +44,11 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | The same, before a local cluster's version 1, which is then given again. | A new local cluster that is restarted. It is promised to start at 1. |
 | Every clock goes back with the disks, or machines publish before their clocks are set, and a number is given again (`ColdStart.KnownGapClocks…`). | The first start from those disks. Only chance can part them. |
 | A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
-| A node that hears nobody else follows an unstamped clone (`test_restored_copy.py`). It no longer takes others with it. | Its witnesses have moved while it was away. |
+| Witnesses with no leader give way to an unstamped clone of a dead node that has accepted their loss (`NodeLeaseTest.KnownGapWitnessesWithNoLeader…`). | That node has moved, and their loss was accepted. |
 | Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |
-| Publishing waits for a dead witness after a cold start, which one reboot can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |
+| Publishing waits for a dead witness after a cold start, which [one reboot](bugs/one-reboot-makes-a-cold-start.md) can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |
 | Publishing waits after [half of the witnesses are wiped](bugs/most-witnesses-wiped.md). | They had the only record of a pin. |
 
 For the last two, narrowing the rule was considered: an intact etcd, or a witness that has stayed up, might speak for the dead one. But the witness that stayed up may have missed the save,

@@ -1,11 +1,14 @@
-# A spare that a clone had taken in passed its history on
+# A node that heard nobody, or had just started, followed an unstamped clone
 
-**Found by** a model tester. A spare heard only an unstamped clone during an outage. When the other nodes returned, they took the clone's catalog from it.
+**Found by** a model tester for the lone node, which we had listed as beyond repair. A new simulation, with a clone beside the cluster, found the rest: 11 of 100 seeds failed, many of them beside a healthy leader.
 
-**Cause.** A node believed any peer that it had asked itself.
+**Cause.** A node that no witness bore out believed any caller. One that had just started had no leader's word yet, so it took a clone's notice, or gave way as if its loss had been accepted.
 
-**Fix.** The test for one disk in two places now applies to those peers too. The leader applies it to a clone with no recovery in its past as well. The spare itself still goes over, and is then named as another history.
+**Fix.** A node heeds callers and notices only once it has tried each of its controllers in vain. Alone, it believes none of them that a member has moved. That rule for lone nodes, by itself, left 18 of 200 seeds failing.
 
-**Test.** `NodeLeaseTest.AMemberThatHasGoneOverToACopyTakesNoOtherWithIt`, `test_a_spare_that_has_does_not_pass_it_on`. A test that demanded the spare's going over is now an expected failure.
+**Cost.** A node that is away while both the controllers and a witness move, and whose file names none of the new addresses, serves with a mark until its file is corrected.
 
-[The decision](../histories-that-look-alike.md) has the options, and what is left.
+**Tests.** `clone_simulation`, `test_a_lone_spare_does_not_take_an_unstamped_copy_for_its_own`, `NodeLeaseTest.NorDoesOneThatHasJustStarted…` and `NorDoesOneThatHearsNobody…`.
+`RecoveredCallerTest.ANodeFollowsWitnessesThatHaveLeft…` demanded the belief, and now demands a seed's word.
+
+**Left.** [Witnesses with no leader give way](../histories-that-look-alike.md) to a clone that has accepted their loss, if they cannot hear the disk that it was made from.

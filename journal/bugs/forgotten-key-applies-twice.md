@@ -17,3 +17,11 @@
 **Cost.** Up to 300 KB of catalog, and nothing before a model's 2,001st version. The field is appended within level 4, so a leader of the previous release drops it, and keys that it forgot stay forgotten.
 
 **Left.** A rerun still applies twice after 52,000 versions: six years of hourly publishes, or 36 days at one a minute. All models share the 50,000.
+
+No bounded record can tell every old key from every new one, so closing this means refusing new keys. Three more ways were weighed, and none was built:
+
+| Option | Why not |
+|---|---|
+| Once a key is forgotten, a delta with an unknown key needs its base | Every key of a steady trainer is unknown, so each would stop after 36 days. A whole table's rerun would still apply. |
+| Fold forgotten keys into a filter that never forgets | In 300 KB, a million keys make it refuse about three new ones in ten. |
+| Refuse keys that sort before the last forgotten one | It suits `step-N`, but refuses nearly every random key. |

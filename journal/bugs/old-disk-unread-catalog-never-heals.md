@@ -10,5 +10,6 @@
 of format 1. While nothing shows the owner, `status` says so, and what to do.
 
 **Left.** Retired copies from format 1 have no mark, and show nothing. `NodeDiskTest.KnownGapADiskWithAnUnreadableCatalog…` pins it.
+The spare catalog cannot help, since a folder that has one has the mark too. That test's removal of the mark was not synced, so its power cut could bring the mark back by chance. It now is.
 
 **Test.** `NodeDiskTest.ACopyOfARetiredVersionShowsThatADiskWithNoUsableCatalogIsTheClustersOwn`.

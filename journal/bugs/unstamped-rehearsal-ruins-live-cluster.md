@@ -6,6 +6,6 @@
 
 **Fix.** A node with a leader takes no other leader's catalog or notice from a caller. A node or a leader that hears one of a catalog's witness disks at another address takes that for a clone's.
 
-**Test.** `NodeLeaseTest.ANodeWithALeaderTakesNoOtherLeadersCatalogFromACaller`, `NorDoesOneThatHearsTheSameDiskElsewhere`, `Recovery.NorDoesOneWithTheCatalogOfACopyOfASingleDisk`.
+**Test.** `NodeLeaseTest.ANodeWithALeaderTakesNoOtherLeadersCatalogFromACaller`, `NorDoesOneThatHearsTheSameDiskElsewhere`, `CopyOfASingleDisk.*`.
 
 **Cost.** With no leader, news that a witness has moved can take 10 s longer. [The decision](../histories-that-look-alike.md) has the options, and what is left.

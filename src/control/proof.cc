@@ -60,6 +60,16 @@ Status OtherOrigin(const Heartbeat& heartbeat, const Uid& origin) {
                ": give it one of those, or an empty disk");
 }
 
+// Whether the node has lost a witness's disk, and the next that is wiped could cost a majority that may yet
+// return.
+bool IsMissedAsWitness(const Term& term, const std::string& name) {
+  const auto is_wiped = [&](const WitnessId& witness) {
+    const Heartbeat* report = term.fleet.LiveReport(witness.name);
+    return report != nullptr && report->witness.taken.disk != witness.disk;
+  };
+  return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
+}
+
 std::vector<std::string> SeatedNodes(const Catalog& catalog) {
   std::vector<std::string> names;
   for (const auto& seats : catalog.replicas) names.insert(names.end(), seats.begin(), seats.end());
@@ -307,8 +317,9 @@ bool Proof::Instruct(const Heartbeat& report, HeartbeatReply& reply) const {
   reply.send_catalog = IsAheadInForce(report.known) || HasNews(report.known);
   reply.send_witnessed = IsAhead(witness.synced.stored);
   // etcd's word is not enough, since it may have been restored.
-  reply.was_proven = term_.saved && !IsAhead(report.known);
-  reply.vouches = reply.was_proven && SpeaksForWitnesses();
+  reply.vouches = SpeaksForWitnesses() && !IsAhead(report.known);
+  reply.was_proven =
+      term_.saved && !IsAhead(report.known) && !IsMissedAsWitness(term_, report.node.info.name);
   if (epoch_in_etcd_ == term_.ballot.epoch && witness.taken.promised < term_.ballot)
     reply.promise = term_.ballot;
   if (pending_ && witness.taken.stored != pending_->stamp &&

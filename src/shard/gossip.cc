@@ -270,8 +270,10 @@ void Gossip::Learn(const CatalogNews& news) {
 // A cluster's catalog binds the disk for good, so one peer's word is not enough.
 bool Gossip::MayJoin(const CatalogNews& news) {
   if (link_.vouched()) return false;
+  if (!seeds_.empty() && seeds_clusters_.empty())
+    return false;  // Any cluster that lists its address may call.
   for (const auto& [address, cluster] : seeds_clusters_) {
-    if (cluster == news.stamp.cluster) continue;
+    if (cluster.empty() || cluster == news.stamp.cluster) continue;
     if (!std::exchange(warned_of_seeds_, true))
       context_.host.Warn(
           Cat("the seed ", address, " and another peer are of different clusters; waiting for a controller"));
@@ -318,8 +320,7 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
       theirs = Status(Code::kUnavailable, "the address is this node's own");
     seeds_clusters_.erase(address);
     if (theirs.ok()) {
-      if (!theirs->stamp.cluster.empty() && Lists(seeds_, address))
-        seeds_clusters_[address] = theirs->stamp.cluster;
+      if (Lists(seeds_, address)) seeds_clusters_[address] = theirs->stamp.cluster;
       round->anyone_answered = true;
       round->stranger_answered = round->stranger_answered || stranger;
       if (const CatalogNews ours = Compare(*theirs); !ours.catalog.empty()) {

@@ -139,7 +139,7 @@ class Gossip {
   std::vector<std::string> seeds_;  // that the configuration stands for
   bool asked_seeds_ = false;
   bool warned_of_seeds_ = false;
-  std::map<std::string, Uid> seeds_clusters_;  // by each seed's last answer, if it has one
+  std::map<std::string, Uid> seeds_clusters_;  // by each seed's last answer; empty if it has none
   std::map<Uid, CatalogNews> early_news_;  // of other clusters than its own, until the seeds have answered
 };
 

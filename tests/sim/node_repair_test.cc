@@ -10,9 +10,10 @@ class NodeRepairTest : public NodeTest {
   NodeRepairTest() {
     options_.repair_bytes_per_s = 2000;
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
-      if (const Heartbeat heartbeat = *Decode<Heartbeat>(request); heartbeat.node.info.name == "a")
-        report_ = heartbeat;
-      reply(Encode(HeartbeatReply{.session = 1}));
+      const Heartbeat heartbeat = *Decode<Heartbeat>(request);
+      if (heartbeat.node.info.name == "a") report_ = heartbeat;
+      const bool was_wiped = heartbeat.known.cluster.empty() && control_.catalog.stamp.published > 0;
+      reply(Encode(HeartbeatReply{.session = 1, .catalog = was_wiped ? Encode(control_.catalog) : Bytes()}));
     });
     StartNodes();
   }

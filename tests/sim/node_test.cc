@@ -1,4 +1,6 @@
 // Scripted situations for the node agent.
+#include <gtest/gtest-spi.h>
+
 #include "model/read_messages.h"
 #include "protocol/draft_messages.h"
 #include "protocol/leader_notice.h"
@@ -322,11 +324,22 @@ TEST_F(RecoveredCallerTest, ANodeThatHasJustStartedTriesItsOwnControllersFirst) 
   EXPECT_TRUE(FollowsNotice());
 }
 
-TEST_F(RecoveredCallerTest, ANodeWithAnEmptyDiskFollowsNoNotice) {
+TEST_F(RecoveredCallerTest, ANodeWithAnEmptyDiskFollowsNoNoticeAndNoCallerWhileItsSeedsAreSilent) {
   for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
   WipeAndStart(0);
   simulator_.RunFor(kAmpleTime);
   EXPECT_FALSE(FollowsNotice());
+  TellAll();
+  EXPECT_EQ(nodes_[0]->agent().catalog().stamp, CatalogStamp());
+}
+
+// Open: journal/bugs/emptied-node-joins-rehearsal.md.
+TEST_F(RecoveredCallerTest, KnownGapNorWhileTheyAreEmptyToo) {
+  for (const size_t node : {0, 1, 2}) WipeAndStart(node);
+  simulator_.RunFor(kAmpleTime);
+  TellAll();
+  const bool has_joined = !nodes_[0]->catalogs().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined), "has_joined");
 }
 
 TEST_F(RecoveredCallerTest, ACopyWhoseFirstNodeAloneHasStartedIsNotHeeded) {

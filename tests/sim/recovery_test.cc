@@ -510,6 +510,19 @@ TEST_P(RecoveryTest, EmptyDisksBesideADeadWitnessGetReadyHoweverFarApartTheyStar
   for (const std::string& name : wiped) EXPECT_EQ(Node(name).agent().Ready().ToString(), "ok") << name;
 }
 
+TEST_P(RecoveryTest, AWipedWitnessIsNotReadyWhileAMajorityOfTheOthersMayYetReturn) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  Kill({seated[0], seated[1]});
+  Wait();
+  Destroy(seated[1]);
+  Start({seated[1]});
+  EXPECT_FALSE(world_->simulator.RunUntil(kAmpleTime, [&] { return Node(seated[1]).agent().Ready().ok(); }));
+  Start({seated[0]});
+  Wait();
+  EXPECT_EQ(Node(seated[1]).agent().Ready().ToString(), "ok");
+}
+
 TEST_P(RecoveryTest, ANodeThatHasLostOnlyTheLeaderStaysReadyAndRequiresEachVersionBeforeItsPublishReturns) {
   Found({.shards = 1, .replicas = 3});
   const SimNode& node = Node(Seated(0)[0]);
