@@ -4,7 +4,7 @@
 
 **Cause.** At the cap nothing was dialled, and nothing was ever given back. Silent and spare links kept their places. Our test demanded just that.
 
-**Fix.** A thread that needs a node hangs up on the one that it has not heard for longest, if that is idle or silent. At the cap it also gives up links that have been unused for a second, for other threads.
+**Fix.** A thread that needs a node hangs up on the one that has been idle or silent for longest, [once that is no delay of the network](ration-hangs-up-on-slow-nodes.md). At the cap it also gives up links that have been unused for a second, for other threads.
 Keeping strictly one link for each shard was not built, since every late reply would then cost a handshake.
 
 **Cost.** Such a client pays a handshake for each failover.

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kMostPrefetched = 32;
 constexpr Duration kDialTimeout = 5s;
 constexpr Duration kLongUnused = 1s;
+constexpr int kRoundTripsOfPatience = 5;  // A handshake takes three.
+constexpr Duration kLongestRoundTrip = 400ms;
 constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
 constexpr const char* kWentSilent = "it went silent while connected";
@@ -139,38 +141,45 @@ bool Links::AwaitsARouter() const {
   });
 }
 
+// With the ration spent, it hangs up on the node that has been idle or silent for longest, unless that may be
+// only the network's delay. Other threads may need the place, so one that is long unused goes in any case.
+bool Links::MakeRoom(bool in_need) {
+  if (!wanted_.ration || links_in_process < *wanted_.ration) return true;
+  const PeerId peer = std::ranges::min(wanted_.all, {}, [&](PeerId each) {
+    return links_[each].connection ? links_[each].still_since : kNever;
+  });
+  Link& link = links_[peer];
+  if (!link.connection) return false;
+  const bool is_overtaken = heard_at_ > link.still_since;
+  const Duration patience = std::max(in_need && is_overtaken ? HedgedCaller::kSilence : kLongUnused,
+                                     kRoundTripsOfPatience * round_trip_);
+  if (Now() - link.still_since < patience) return false;
+  const bool is_idle = link.ready && link.replies_owed == 0;
+  const Status why(Code::kUnavailable, is_idle ? "its descriptor was needed" : kWentSilent);
+  is_idle ? Hang(link) : DialLater(peer, why);
+  caller_.OnDisconnected(peer, why, Now());
+  DialInTurn(peer);
+  return true;
+}
+
+void Links::NoteReply(Link& link, Time now) {
+  const Duration took = std::min(now - std::exchange(link.still_since, now), kLongestRoundTrip);
+  round_trip_ = std::max(took, round_trip_ - (round_trip_ / 32));
+  heard_at_ = now;
+}
+
 void Links::DialNext() {
   if (queue_.empty()) return;
   loop_.Cancel(turn_timer_);
   const std::optional<PeerId> needed = MostNeeded();
   const std::optional<PeerId> next = needed ? needed : NextInTurn();
-  // With the ration spent, it hangs up on the node that it has not heard for longest. Other threads may need
-  // the place, so one that is long unused goes in any case.
-  const auto make_room = [&] {
-    if (!wanted_.ration || links_in_process < *wanted_.ration) return true;
-    const auto used_at = [&](PeerId peer) {
-      const Link& link = links_[peer];
-      return link.connection ? std::max(link.dialled_at, caller_.HealthOf(peer).heard_at()) : kNever;
-    };
-    const PeerId peer = std::ranges::min(wanted_.all, {}, used_at);
-    Link& link = links_[peer];
-    if (!link.connection) return false;
-    const bool is_idle = link.ready && link.replies_owed == 0;
-    const Duration in_need = is_idle ? Duration() : HedgedCaller::kSilence;
-    if (Now() - used_at(peer) < (next ? in_need : kLongUnused)) return false;
-    const Status why(Code::kUnavailable, is_idle ? "its descriptor was needed" : kWentSilent);
-    is_idle ? Hang(link) : DialLater(peer, why);
-    caller_.OnDisconnected(peer, why, Now());
-    DialInTurn(peer);
-    return true;
-  };
-  if (!next) return void(make_room());
+  if (!next) return void(MakeRoom(/*in_need=*/false));
   // A dial that no machine has taken costs nobody anything, and must not hold up those to other zones.
   const size_t taken =
       std::ranges::count_if(ungreeted_, [&](PeerId peer) { return links_[peer].connection->is_taken(); });
   Time due = pace_.NextAt(taken, /*in_need=*/needed && !AwaitsARouter());
   if (const Time now = Now(); now >= due) {
-    if (!make_room()) {
+    if (!MakeRoom(/*in_need=*/true)) {
       turn_timer_ = loop_.After(DialPace::kLongestGapInNeed, [this] { DialNext(); });
       return;
     }
@@ -192,6 +201,7 @@ void Links::Dial(PeerId peer) {
   Connection::Handlers handlers;
   handlers.on_frame = [this, peer](Connection&, Frame frame) {
     if (uint32_t& owed = links_[peer].replies_owed; owed > 0 && --owed == 0) std::erase(owing_, peer);
+    if (wanted_.ration) NoteReply(links_[peer], Now());
     pacer_.NoteWork(loop_.turn_began());
     const bool is_broken = frame.health != Health::kServing && frame.health != Health::kOverloaded;
     caller_.OnReply(peer, std::move(frame), Now());
@@ -210,7 +220,7 @@ void Links::Dial(PeerId peer) {
     return caller_.OnDisconnected(peer, last_error_, Now());
   }
   link.connection = *std::move(dialled);
-  link.dialled_at = Now();
+  link.dialled_at = link.still_since = Now();
   ++links_in_process;
   link.timer = loop_.After(HedgedCaller::kSilence, [this, peer] {
     links_[peer].slow = true;
@@ -232,6 +242,7 @@ void Links::OnOpen(PeerId peer) {
   Link& link = links_[peer];
   loop_.Cancel(link.timer);
   link.ready = true;
+  link.still_since = heard_at_ = Now();
   if (!std::exchange(link.failure, {}).ok()) LogInfo(NameOf(peer), " is back");
   link.backoff.Reset();
   if (link.peer.kind == PeerKind::kNode) {
@@ -253,7 +264,10 @@ void Links::OnFailure(PeerId peer, const Status& why) {
 void Links::Send(PeerId peer, uint64_t attempt, const Payload& payload) {
   if (owing_.empty()) last_called_.clear();
   if (last_called_.size() < kMostPrefetched) last_called_.push_back(peer);
-  if (links_[peer].replies_owed++ == 0) owing_.push_back(peer);
+  if (links_[peer].replies_owed++ == 0) {
+    owing_.push_back(peer);
+    if (wanted_.ration) links_[peer].still_since = Now();
+  }
   links_[peer].connection->Send(kShardCall, attempt, payload);
 }
 

@@ -86,6 +86,7 @@ class Links final : private HedgedCaller::Transport {
     bool muted = false;
     uint32_t replies_owed = 0;
     Time dialled_at;
+    Time still_since;  // under a ration: when it was last heard, or began to owe a reply or a greeting
     Backoff backoff;
     EventLoop::Timer timer;
     Status failure;  // the last since it was open; the first is in the log
@@ -107,6 +108,8 @@ class Links final : private HedgedCaller::Transport {
   std::optional<PeerId> NextInTurn();
   std::optional<PeerId> MostNeeded() const;
   bool AwaitsARouter() const;
+  bool MakeRoom(bool in_need);
+  void NoteReply(Link& link, Time now);
   void Dial(PeerId peer);
   void AwaitGreeting(PeerId peer, Time latest);
   void OnOpen(PeerId peer);
@@ -132,6 +135,8 @@ class Links final : private HedgedCaller::Transport {
   EventLoop::Timer turn_timer_;
   Status last_error_;
   Time hurried_at_;
+  Time heard_at_;          // under a ration: from any peer
+  Duration round_trip_{};  // likewise: the longest lately
   Random random_{RandomSeed()};
 };
 

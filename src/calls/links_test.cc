@@ -242,5 +242,33 @@ TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfS
   loop_.Call([&] { links_.reset(); });
 }
 
+// A slow machine only lets the rule be met.
+TEST_F(ManyLinksTest, UnderARationANodeThatHasJustBeenCalledKeepsItsPlaceHoweverLongItWasIdle) {
+  std::array<NotedCall, 3> calls;
+  const std::vector<PeerId> nodes = wanted_.all;
+  const auto start = [&](NotedCall& call, size_t node) {
+    call.candidates = std::span(nodes).subspan(node, 1);
+    call.wanted_by = call.deadline = Now() + 1h;
+    links_->caller().Start(call, Now());
+  };
+  loop_.Call([&] {
+    links_->Keep(peers_, {.all = nodes, .ration = 1});
+    start(calls[0], 0);
+    links_->DialNext();
+    links_->caller().Cancel(calls[0]);
+  });
+  AwaitOnLoop([&] { return links_->any_connected(); });
+  std::this_thread::sleep_for(2 * HedgedCaller::kSilence);
+  loop_.Call([&] {
+    const Time called_at = Now();
+    const bool was_connected = links_->any_connected();
+    start(calls[1], 0);
+    start(calls[2], 1);
+    links_->DialNext();
+    EXPECT_TRUE(links_->any_connected() || !was_connected || Now() - called_at >= HedgedCaller::kSilence);
+    links_.reset();
+  });
+}
+
 }  // namespace
 }  // namespace sheaf
