@@ -43,7 +43,7 @@ that wrote them. No file may have been last written before another was changed. 
 | Only the catalog remembers files | It never sees a save that was refused, so ranks that fail in turn pass. |
 | A seal that only adds files continues the save | Parts with new names join the old ones. |
 | One number for each file | A rank that is retried, and writes the same bytes, would spoil a sound save. So would a copy that is sealed again. |
-| Two numbers for each file, judged by the publish | **Chosen.** `RandomSavesTest` compares it with a model, over seven saves in each layout. |
+| Two numbers for each file, judged by the publish | **Chosen.** `RandomSavesTest` compares it with a model, over five saves in each layout. |
 
 Two ranks that fail in turn leave the same folder and seals as two that each seal after their own file. The manual has the job seal once, so both are refused.
 

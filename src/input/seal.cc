@@ -76,7 +76,8 @@ class Sealer {
     const Result<SumsFile> earlier = ReadSumsFile(top_);
     const Result<int64_t> listed_ns = StorageOf(top_).ModifiedNs(top_ / kSumsFile);
     if (!earlier.ok() || !listed_ns.ok()) return {};
-    SHEAF_TRY(CheckHasNotOnlyLost(*earlier));
+    const bool has_news = HasNews(*earlier);
+    if (!has_news) SHEAF_TRY(CheckHasLostNothing(*earlier));
     if (!earlier->is_seal || earlier->files.size() < earlier->counted) return {};
     list_.save = std::max(list_.save, earlier->save + 1);  // Clocks differ, and go back.
     DateFiles();
@@ -89,15 +90,24 @@ class Sealer {
         file.written_in = before.written_in;
     }
     LeaveLateMarkersUndated(*earlier, *listed_ns);
+    if (has_news) return {};
+    // New times alone may be those of a copy, which must not mend a mixed save.
+    for (const fs::path& path : watch_.files()) {
+      const std::string name = path.lexically_relative(top_);
+      list_.files.at(name).written_in = earlier->files.at(name).written_in;
+    }
     return {};
   }
 
-  Status CheckHasNotOnlyLost(const SumsFile& earlier) const {
-    for (const fs::path& file : watch_.files()) {
+  // Whether anything that could be data was added, or has other bytes.
+  bool HasNews(const SumsFile& earlier) const {
+    return std::ranges::any_of(watch_.files(), [&](const fs::path& file) {
       const auto before = earlier.files.find(file.lexically_relative(top_));
-      if (before == earlier.files.end() || before->second.digest != list_.files.at(before->first).digest)
-        return {};
-    }
+      return before == earlier.files.end() || before->second.digest != list_.files.at(before->first).digest;
+    });
+  }
+
+  Status CheckHasLostNothing(const SumsFile& earlier) const {
     for (const auto& [name, before] : earlier.files) {
       if (const Status lost = CheckNotLost(top_ / kSumsFile, top_ / name, {}); !lost.ok())
         return Error(lost.code(), lost.message(), ". If it was removed on purpose, seal with --as-is");

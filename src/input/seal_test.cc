@@ -231,6 +231,18 @@ TEST_F(SealTest, APartWithANewNameIsOfAnotherSaveHoweverSoonItComes) {
   EXPECT_EQ(Scan(), "");
 }
 
+TEST_F(SealTest, SealingACopyMendsNoMixedSave) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  MakeOld("a/ids.npy");
+  ASSERT_EQ(Seal(), "");
+  out_.Put("a/vectors.npy", PairsNpy("xy"));
+  ASSERT_EQ(Seal(), "");
+  LoseTimes();
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("ids.npy was in the folder's previous seal"));
+  EXPECT_EQ(Scan("", {.skip = {"ids.npy:time"}}), "");
+}
+
 TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
   const auto scan_part = [this](const char* folder) {
     return ScanVersionFolder(Path(folder), {}, {}, Extent::kPart).status().message();
