@@ -4,7 +4,7 @@
 
 **Cause.** Nothing remembered that those files had been sent.
 
-**Fix.** A table's record has two hashes for each of its last four deltas: one of the files, and one of the seal or marker. The same files under another seal or marker are refused if the table has changed since, unless `--base` is given.
+**Fix.** A table's record has two hashes for each of its last four deltas: one of the files, and one of the seal or marker. The same files under another seal or marker are refused if the table has changed since, unless `--skip '*:time'` is given.
 Sealed files are known by their checksums and recorded times, and others by their inodes, sizes and times, so nothing more is read.
 
 | Option | Outcome |

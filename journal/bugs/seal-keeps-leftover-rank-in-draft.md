@@ -4,10 +4,8 @@
 
 **Cause.** A part of which nothing was rewritten looked like a frozen table.
 
-**Fix.** A part's files are compared with those in the same seal whose paths differ only in digits.
+**Fix.** A part's files are compared with those in the same seal whose paths differ only in a writer's number.
 
 **Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.
-
-**Cost.** So are a frozen `table1` and a rewritten `table2`, which then need `--skip '*:time'`.
 
 **Left.** Ranks that each seal only their own folder, or whose folders differ in letters.

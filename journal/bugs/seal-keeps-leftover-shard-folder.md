@@ -4,8 +4,8 @@
 
 **Cause.** Every folder with `=` but `rank=` could be frozen.
 
-**Fix.** One whose value is a small number may be a writer's, unless its name speaks of time. Sharing that test with the rules on pauses failed `test_other_partitions_do_not_hide_it`, so they keep their own.
+**Fix.** One that is named for a writer, or whose value is a small number and no time, may not. Sharing that test with the rules on pauses failed `test_other_partitions_do_not_hide_it`, so they keep their own.
 
 **Test.** `test_only_a_partition_that_is_no_writers_may_stay_frozen`.
 
-**Left.** Writers' folders with names, such as `host=a`, look like `land=fr`.
+**Left.** Writers' folders with names, such as `box=a`, look like `land=fr`.

@@ -38,16 +38,14 @@ Status CheckList(const TableChange& change, const SourceFiles& files, const Earl
 }
 
 // Sending the last one again changes nothing.
-Status CheckIsNoLeftover(const Catalog& catalog, const BeginDraft& request, const DeltaStamp& stamp,
-                         const EarlierTable& served) {
+Status CheckIsNoLeftover(const DeltaStamp& stamp, const EarlierTable& served) {
   const std::vector<DeltaStamp>& sent = served.record.input.deltas;
   const auto same = std::ranges::find(sent, stamp.files, &DeltaStamp::files);
-  if (request.base || same == sent.end() || same->save == stamp.save || same + 1 == sent.end()) return {};
+  if (same == sent.end() || same->save == stamp.save || same + 1 == sent.end()) return {};
   return Error(Code::kConflict, "the delta's files for table ", served.entry.name,
                " were published with an earlier save, and version ", served.record.changed_in,
                " has changed the table since, so they may be left over in a reused folder: to apply them "
-               "again, pass --base ",
-               catalog.CurrentNumber(request.model));
+               "again, give --skip '*:time'");
 }
 
 std::vector<DeltaStamp> DeltasAfter(std::vector<DeltaStamp> sent, const std::vector<DeltaStamp>& news) {
@@ -111,7 +109,7 @@ Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string
     if (!change.files || !earlier) continue;
     SHEAF_TRY(CheckList(change, *change.files, *earlier));
     if (change.files->delta && earlier->where.empty())
-      SHEAF_TRY(CheckIsNoLeftover(catalog, request, *change.files->delta, *earlier));
+      SHEAF_TRY(CheckIsNoLeftover(*change.files->delta, *earlier));
     if (LosesFiles(request, change, *earlier)) SHEAF_TRY(CheckCount(change, *change.files, *earlier));
   }
   return {};

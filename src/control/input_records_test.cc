@@ -114,9 +114,9 @@ TEST_F(InputRecordsTest, FilesOfAnEarlierSaveUndoNoLaterChange) {
   Publish(delta(1, 2));  // The very save, as when deltas are replayed after a rebuild.
   for (uint64_t files = 2; files <= 4; ++files) Publish(delta(files, 1));
   is_refused(delta(1, 3));
-  BeginDraft meant = delta(1, 3);
-  meant.base = last_;
-  Publish(meant);
+  BeginDraft careful = delta(1, 3);
+  careful.base = last_;
+  is_refused(careful);
   for (uint64_t files = 5; files <= 9; ++files) Publish(delta(files, 1));
   EXPECT_EQ(cluster_.Saved().Current("m")->tables[0].input.deltas.size(), 4);
 }

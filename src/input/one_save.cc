@@ -5,6 +5,7 @@
 #include "input/checkpoint.h"
 #include "input/markers.h"
 #include "input/not_data.h"
+#include "input/part_names.h"
 #include "input/storage.h"
 #include "input/words.h"
 
@@ -13,17 +14,30 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Its folder, if that is named like "day=1" or "land=fr", and not like "shard=1".
-fs::path PartitionOf(const fs::path& file) {
+// As "rank1", "shard=3", "part-0-of-2", "host=a" or "7", and not as "cat_1" or "day=1".
+bool NamesAWriter(const std::string& step) {
   constexpr size_t kDigitsOfADate = 6;
-  const std::string name = file.parent_path().filename();
-  const size_t equals = name.find('=');
-  if (equals == std::string::npos) return {};
-  const std::string value = name.substr(equals + 1);
-  const bool may_number_writers =
-      IsInteger(value) && value.size() < kDigitsOfADate &&
-      !HasAnyOf(WordsOf(name), {"year", "month", "week", "date", "dt", "day", "hour", "hr", "minute"});
-  return may_number_writers ? fs::path() : file.parent_path();
+  const size_t equals = step.find('=');
+  const Words words = WordsOf(step.substr(0, equals));
+  if (HasAnyOf(words, {"rank", "shard", "part", "worker", "gpu", "host", "node"})) return true;
+  if (HasAnyOf(words, {"year", "month", "week", "date", "dt", "day", "hour", "hr", "minute"})) return false;
+  const std::string value = step.substr(equals + 1);  // All of it, if there is no "=".
+  return (IsInteger(value) && value.size() < kDigitsOfADate) || ParseCountedName(value).number.has_value();
+}
+
+// The folders above it that are named like "day=1" or "land=fr".
+fs::path PartitionOf(const fs::path& file) {
+  fs::path partition;
+  for (const fs::path& step : file.parent_path()) {
+    if (step.native().find('=') != std::string::npos && !NamesAWriter(step)) partition /= step;
+  }
+  return partition;
+}
+
+fs::path WithoutWritersNumbers(const fs::path& name) {
+  fs::path shared;
+  for (const fs::path& step : name) shared /= NamesAWriter(step) ? WithoutDigits(step) : step.native();
+  return shared;
 }
 
 Status OfTwoSaves(const fs::path& older, const fs::path& newer) {
@@ -55,19 +69,23 @@ Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs
 }
 
 Status CheckPartIsAsNewAsItsFellows(const std::vector<fs::path>& files, const std::map<fs::path, Seal>& seals,
-                                    const std::set<std::string>& skip) {
+                                    const std::set<std::string>& skip, bool is_delta) {
+  const auto group_of = [&](const fs::path& name) {
+    return is_delta ? fs::path() : WithoutWritersNumbers(name);
+  };
   for (const auto& [folder, seal] : seals) {
     SHEAF_ASSIGN(const SumsFile list, ReadSumsFile(folder));
-    std::map<std::string, std::pair<int64_t, std::string>> last_changed;
+    std::map<fs::path, std::pair<int64_t, std::string>> last_changed;
     for (const auto& [name, file] : list.files) {
-      auto& last = last_changed[WithoutDigits(name)];
+      if (CannotBeData(name, false) || IsByProduct(name, false)) continue;
+      auto& last = last_changed[group_of(name)];
       last = std::max(last, {file.changed_in, name});
     }
     for (const fs::path& file : files) {
       const auto own = list.files.find(RealPath(file).lexically_relative(folder));
       if (own == list.files.end() || DescribesFiles(file) || NamesRecord(skip, NameToSkipTime(file)))
         continue;
-      const auto& [changed_in, fellow] = last_changed.at(WithoutDigits(own->first));
+      const auto& [changed_in, fellow] = last_changed[group_of(own->first)];
       if (own->second.written_in < changed_in) return OfTwoSaves(file, folder / fellow);
     }
   }

@@ -67,6 +67,14 @@ class Sealer {
 
   static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
 
+  // A file that is copied in may keep its time. Its birth shows that, unless the list was copied too.
+  static bool WasWrittenAgain(const SealedFile& before, const FileStamp& now, const FileStamp& list) {
+    if (!before.times) return now.modified_ns > list.modified_ns;
+    return now.modified_ns != before.times->modified_ns ||
+           (now.created_ns != before.times->created_ns && list.created_ns <= list.modified_ns &&
+            list.modified_ns <= now.created_ns);
+  }
+
   void DateFiles() {
     for (auto& [name, file] : list_.files) file.changed_in = file.written_in = list_.save;
   }
@@ -74,8 +82,9 @@ class Sealer {
   // The list that is about to be replaced is the only evidence of what this save did not write.
   Status CompareWithEarlierList() {
     const Result<SumsFile> earlier = ReadSumsFile(top_);
-    const Result<int64_t> listed_ns = StorageOf(top_).ModifiedNs(top_ / kSumsFile);
-    if (!earlier.ok() || !listed_ns.ok()) return {};
+    const Result<std::unique_ptr<InputFile>> opened = OpenInputFile(top_ / kSumsFile);
+    if (!earlier.ok() || !opened.ok()) return {};
+    const FileStamp& listed = (*opened)->stamp();
     const bool has_news = HasNews(*earlier);
     if (!has_news) SHEAF_TRY(CheckHasLostNothing(*earlier));
     if (!earlier->is_seal || earlier->files.size() < earlier->counted) return {};
@@ -86,10 +95,9 @@ class Sealer {
       if (found == earlier->files.end() || found->second.digest != file.digest) continue;
       const SealedFile& before = found->second;
       file.changed_in = before.changed_in;
-      if (before.times ? ModifiedNs(file) == ModifiedNs(before) : ModifiedNs(file) <= *listed_ns)
-        file.written_in = before.written_in;
+      if (!WasWrittenAgain(before, *file.times, listed)) file.written_in = before.written_in;
     }
-    LeaveLateMarkersUndated(*earlier, *listed_ns);
+    LeaveLateMarkersUndated(*earlier, listed.modified_ns);
     if (has_news) return {};
     // New times alone may be those of a copy, which must not mend a mixed save.
     for (const fs::path& path : watch_.files()) {

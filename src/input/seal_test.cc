@@ -247,15 +247,43 @@ TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
   const auto scan_part = [this](const char* folder) {
     return ScanVersionFolder(Path(folder), {}, {}, Extent::kPart).status().message();
   };
-  for (const char* rank : {"rank0", "rank1"}) {
-    out_.Put(Cat(rank, "/t/vectors.npy"), PairsNpy("ab"))
-        .Put(Cat(rank, "/frozen/vectors.npy"), PairsNpy("cd"));
+  for (const char* name : {"rank0/t0", "rank0/t1", "rank1/t0", "rank1/t1"})
+    out_.Put(Cat(name, "/vectors.npy"), PairsNpy("ab"));
+  ASSERT_EQ(Seal(), "");
+  out_.Put("rank0/t1/vectors.npy", PairsNpy("ef"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(scan_part("rank0"), "");  // t0 is frozen.
+  EXPECT_THAT(scan_part("rank1"), HasSubstr("rank1/t1/vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, ADeltasPartMustBeOfTheLastSave) {
+  const auto scan_part = [this] {
+    return ScanVersionFolder(Path("rank1"), {.delta = true}, {}, Extent::kPart).status().message();
+  };
+  out_.Put("rank0/user/deleted.npy", IdsNpy({1})).Put("rank1/item/deleted.npy", IdsNpy({2}));
+  ASSERT_EQ(Seal(), "");
+  out_.Put("_SUCCESS", "").Put("train.log", "done");
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(scan_part(), "");
+  out_.Put("rank0/user/deleted.npy", IdsNpy({3}));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(scan_part(), HasSubstr("item/deleted.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, AFileThatIsCopiedInWithItsTimeWasWritten) {
+  const auto born_ns = [this] { return (*OpenInputFile(Path("a/ids.npy")))->stamp().created_ns; };
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(Seal(), "");
+  const auto time = fs::last_write_time(Path("a/ids.npy"));
+  const int64_t first_ns = born_ns();
+  if (first_ns == 0) GTEST_SKIP() << "this file system records no births";
+  while (born_ns() == first_ns) {
+    fs::remove(Path("a/ids.npy"));
+    out_.Put("a/ids.npy", IdsNpy({7})).Put("a/vectors.npy", PairsNpy("xy"));
+    fs::last_write_time(Path("a/ids.npy"), time);
   }
   ASSERT_EQ(Seal(), "");
-  out_.Put("rank0/t/vectors.npy", PairsNpy("ef"));
-  ASSERT_EQ(Seal(), "");
-  EXPECT_EQ(scan_part("rank0"), "");
-  EXPECT_THAT(scan_part("rank1"), HasSubstr("rank1/t/vectors.npy was in the folder's previous seal"));
+  EXPECT_EQ(Scan(), "");
 }
 
 TEST_F(SealTest, HoldsForAPathThatLeavesALinkUpwards) {

@@ -105,7 +105,8 @@ Result<SourceFiles> SurveySource(const TableSource& table, const RecordedSums& s
   survey.listed = unlisted.empty() && (!table.files.empty() || reach != ListReach::kParts);
   // A lone file does not show whether its sealed folder is its table's or the save's.
   if (reach < ListReach::kTablesSeal || !InputIsFile(table.path)) survey.reach = reach;
-  if (is_delta && !table.files.empty()) {
+  const auto has_time = [&](const fs::path& file) { return !NamesRecord(skip, NameToSkipTime(file)); };
+  if (is_delta && std::ranges::any_of(table.files, has_time)) {
     SHEAF_ASSIGN(survey.delta, StampOfDelta(table, sums));
   }
   return survey;

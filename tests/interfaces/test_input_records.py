@@ -713,10 +713,10 @@ def test_a_step_in_a_files_name_makes_no_table(models: Models, tmp_path: Path) -
 def test_a_delta_that_a_reused_folder_kept_undoes_no_rebuild(
     models: Models, tmp_path: Path, name: str, end: Callable[[Path], Path]
 ) -> None:
-    def send(**options: Any) -> int:
+    def send(*skip: str, **options: Any) -> int:
         if name == "t":
-            return models.files(tmp_path, delta=True, **options)
-        return models.parquet(tmp_path / "t", delta=True, **options)
+            return models.files(tmp_path, delta=True, skip=skip, **options)
+        return models.parquet(sheaf.ParquetTable(tmp_path / "t", skip=skip), delta=True, **options)
 
     def rebuild() -> int:
         return sheaf.publish(models.cluster, {"t": (ids(0), vectors(7))}, model=models.old)
@@ -736,20 +736,24 @@ def test_a_delta_that_a_reused_folder_kept_undoes_no_rebuild(
     send()  # A replay of the very save.
     version = rebuild()
     end_a_save()
-    with pytest.raises(sheaf.ConflictError, match=f"left over.*base.*{version}"):
-        send()
-    assert send(base=version)
+    with pytest.raises(sheaf.ConflictError, match=r"left over.*\*:time"):
+        send(base=version)
+    assert send("*:time")
 
 
-@pytest.mark.parametrize("key", ["rank", "shard", "bucket", "day"])
+@pytest.mark.parametrize(
+    ("folder", "may_stay"),
+    [
+        *((name, False) for name in ("rank={}", "rank={:06}", "shard={}", "bucket={}", "shard={}/day=1")),
+        *((name, True) for name in ("day={}", "day={}/shard=0")),
+    ],
+)
 def test_only_a_partition_that_is_no_writers_may_stay_frozen(
-    models: Models, tmp_path: Path, key: str
+    models: Models, tmp_path: Path, folder: str, may_stay: bool
 ) -> None:
-    models.parquet(sealed(write(tmp_path, f"{key}=0/a.parquet", f"{key}=1/a.parquet")))
-    sealed(write(tmp_path, f"{key}=0/a.parquet", first=5))
-    with (
-        contextlib.nullcontext()
-        if key == "day"
-        else pytest.raises(sheaf.InvalidArgumentError, match="previous seal")
-    ):
+    first, second = (f"{folder.format(number)}/a.parquet" for number in range(2))
+    models.parquet(sealed(write(tmp_path, first, second)))
+    sealed(write(tmp_path, first, first=5))
+    refusal = pytest.raises(sheaf.InvalidArgumentError, match="previous seal")
+    with contextlib.nullcontext() if may_stay else refusal:
         models.parquet(tmp_path)

@@ -1,0 +1,9 @@
+# A draft refused the frozen `cat_0` beside a trained `cat_1`
+
+**Found by** a model tester of recent fixes.
+
+**Cause.** [Comparing a rank with its fellows](seal-keeps-leftover-rank-in-draft.md) brought it. It ignored every digit of a path. We had taken that for a mere cost.
+
+**Fix.** It ignores only those in a writer's name.
+
+**Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.

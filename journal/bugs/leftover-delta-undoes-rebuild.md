@@ -1,0 +1,11 @@
+# A leftover delta passed through a draft, or with a base
+
+**Found by** a model tester of recent fixes. A save wrote only dense weights, and its folder's old delta undid a rebuild.
+
+**Cause.** [The catalog's memory](leftover-delta-sent-again.md) had replaced a guard in the seal. But drafts do not use it, and `--base`, which careful jobs always give, turned it off.
+
+**Fix.** [A part is judged by its seal](draft-delta-keeps-leftover-rank.md). The flag is `--skip '*:time'`, as for other leftovers.
+
+**Test.** `SealTest.ADeltasPartMustBeOfTheLastSave`, and `test_a_delta_that_a_reused_folder_kept_undoes_no_rebuild`.
+
+**Left.** A draft's leftover delta in a folder where nothing else has changed.

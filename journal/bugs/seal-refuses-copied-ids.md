@@ -1,0 +1,11 @@
+# IDs that were copied in with their time passed for a leftover
+
+**Found by** a model tester of recent fixes. Each save made its table's folder anew, and brought its fixed IDs with `cp -p`.
+
+**Cause.** [Holding IDs to their save](seal-keeps-leftover-ids-of-delta.md) brought it. The same bytes and time meant that a file had not been written.
+
+**Fix.** A file that was born after the earlier seal was written, unless that seal is a copy too.
+
+**Test.** `SealTest.AFileThatIsCopiedInWithItsTimeWasWritten`.
+
+**Left.** IDs that are copied with their time over the old file, or where births are not recorded, need `--skip ids.npy:time`.
