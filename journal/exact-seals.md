@@ -33,7 +33,7 @@ One guess is still waived: a pause between the tables of a delta, which a slow j
 ## What a reused folder kept
 
 **Each seal ends a save, and what is published as one must be of one save.** That is a table, a partition of one, or a delta with all its tables. For each file, the seal notes the save that changed its bytes and the last
-that wrote them. No file may have been last written before another was changed. No time span and no kind of file is an exception.
+that wrote them. No file may have been last written before another was changed or, in a delta, written. No time span and no kind of file is an exception.
 
 | Option | Outcome |
 |---|---|

@@ -20,4 +20,4 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 
 Three refusals of sound input are pairs too, and there the refusal is the lesser harm: [a slow copy](bugs/input-parallel-copy-refused.md),
 [totals across ranks' folders](bugs/input-counted-safetensors-in-ranks-refused.md), and [a key of the first release](bugs/old-key-other-rows.md).
-[A new mode on NFS](bugs/input-hard-link-fails-publish.md) is one only for a file with no checksum. [Credentials that expire](bugs/s3-credentials-expire.md) need a second source, which a promise rules out.
+[A new mode on NFS](bugs/input-hard-link-fails-publish.md) would need a hash of the very bytes that are sent. [Credentials that expire](bugs/s3-credentials-expire.md) need a second source, which a promise rules out.

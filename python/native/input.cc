@@ -184,7 +184,6 @@ void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths
     SHEAF_TRY(self.one_save.AddTable({names.begin(), names.end()}, sums.seals, skip, self.delta));
     return CheckUnmarkedTables({parts}, self.watch, sums, skip);
   });
-  self.watch.AddDigests(sums.digests);
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
 }
 

@@ -124,7 +124,7 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
       draft.terms.fewest_rows[change.name] = earlier->entry.rows;
     // The served table's own record may still change before the commit.
     InputRecord record = earlier && !earlier->where.empty() ? earlier->record.input : InputRecord();
-    record.deltas.clear();
+    record.deltas = DeltasAfter(record.deltas, {});
     if (change.files && change.change == ChangeKind::kPatch) {
       if (change.files->delta) record.deltas = {*change.files->delta};
       record.delta_listed = change.files->listed;

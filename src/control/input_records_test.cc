@@ -121,6 +121,15 @@ TEST_F(InputRecordsTest, FilesOfAnEarlierSaveUndoNoLaterChange) {
   EXPECT_EQ(cluster_.Saved().Current("m")->tables[0].input.deltas.size(), 4);
 }
 
+TEST_F(InputRecordsTest, NorARebuildUnderANewName) {
+  Publish(Whole("m-1", kPlain));
+  Publish(Delta("m-1", SourceFiles{.count = 1, .delta = DeltaStamp{1, 1}}));
+  Publish(Whole("m-2", kPlain));
+  EXPECT_THAT(cluster_.Publish(Delta("m-2", SourceFiles{.count = 1, .delta = DeltaStamp{1, 2}})),
+              FailsWith(Code::kConflict, "left over"));
+  Publish(Delta("m-2", SourceFiles{.count = 1, .delta = DeltaStamp{1, 1}}));
+}
+
 TEST_F(InputRecordsTest, ADiffCountsAsAWholeTable) {
   Publish(Whole("m", kFewer));
   BeginDraft diff = Whole("m", kListed);

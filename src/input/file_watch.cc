@@ -6,9 +6,7 @@
 #include <iterator>
 #include <ranges>
 
-#include "input/file_digest.h"
 #include "input/listing.h"
-#include "input/sums_file.h"
 
 namespace sheaf {
 
@@ -96,8 +94,7 @@ Status FileWatch::CheckFile(const fs::path& path, const FileStamp& stamp, Writer
   const bool unwritten = events == WriteEvents::Verdict::kUnwritten && writer == WriterSearch::Outcome::kNone;
   // Losing its name moves a file's change time.
   const bool moved = mapped_.contains(path) && mapped_.at(path).first_place != PlaceOf(path);
-  if (events == WriteEvents::Verdict::kWritten ||
-      (opened->stamp() != stamp && !unwritten && !moved && !HasItsDigest(*opened)))
+  if (events == WriteEvents::Verdict::kWritten || (opened->stamp() != stamp && !unwritten && !moved))
     return ChangedWhileRead(name);
   if (without_holes_.contains(path) && HasHole(path)) {
     return Error(
@@ -107,13 +104,6 @@ Status FileWatch::CheckFile(const fs::path& path, const FileStamp& stamp, Writer
         path.filename(), " > ", path.filename(), ".sha256");
   }
   return {};
-}
-
-bool FileWatch::HasItsDigest(InputFile& file) const {
-  const auto known = digests_.find(file.path());
-  if (known == digests_.end()) return false;
-  const Result<std::string> now = DigestOfFile(file, AlgorithmOf(known->second), [] { return Status(); });
-  return now.ok() && *now == known->second;
 }
 
 const fs::path& FileWatch::NameOf(const fs::path& path) const {

@@ -5,7 +5,6 @@
 #include <map>
 #include <memory>
 #include <set>
-#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -29,10 +28,6 @@ class FileWatch {
   void AddFolder(const std::filesystem::path& path, std::vector<std::filesystem::path> entries);
   // For a file that no checksum vouches for: every block of it must have been written.
   void RequireNoHole(const std::filesystem::path& path) { without_holes_.insert(path); }
-  // For files that were found to have these digests. Reading one again shows what a new change time means.
-  void AddDigests(const std::map<std::filesystem::path, std::string>& digests) {
-    digests_.insert(digests.begin(), digests.end());
-  }
 
   // Fails, naming the file, if anything has changed, or if a process on this machine has one of the files
   // open or mapped for writing.
@@ -51,14 +46,12 @@ class FileWatch {
   };
 
   Status CheckFile(const std::filesystem::path& path, const FileStamp& stamp, WriterSearch& writers) const;
-  bool HasItsDigest(InputFile& file) const;
   const std::filesystem::path& NameOf(const std::filesystem::path& path) const;
 
   std::map<std::filesystem::path, Mapped> mapped_;
   std::map<std::filesystem::path, FileStamp> files_;
   std::map<std::filesystem::path, std::vector<std::filesystem::path>> folders_;
   std::set<std::filesystem::path> without_holes_;
-  std::map<std::filesystem::path, std::string> digests_;
   std::shared_ptr<WriteEvents> events_ = std::make_shared<WriteEvents>();
 };
 

@@ -58,7 +58,9 @@ Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs
       const auto sealed = seal.files.find(file);
       if (sealed == seal.files.end()) continue;
       auto& [first_written, last_changed] = units_[{folder, is_delta ? fs::path() : PartitionOf(file)}];
-      last_changed = std::max(last_changed, {sealed->second.changed_in, file});
+      // A delta's old rows are not made right by the same IDs.
+      last_changed =
+          std::max(last_changed, {is_delta ? sealed->second.written_in : sealed->second.changed_in, file});
       if (!NamesRecord(skip, NameToSkipTime(file)))
         first_written = std::min(first_written, {sealed->second.written_in, file});
       if (first_written.first < last_changed.first)
@@ -82,10 +84,10 @@ Status CheckPartIsAsNewAsItsFellows(const std::vector<fs::path>& files, const st
       last = std::max(last, {file.changed_in, name});
     }
     for (const fs::path& file : files) {
-      const auto own = list.files.find(RealPath(file).lexically_relative(folder));
-      if (own == list.files.end() || DescribesFiles(file) || NamesRecord(skip, NameToSkipTime(file)))
+      const auto own = seal.files.find(NormalPath(file));
+      if (own == seal.files.end() || DescribesFiles(file) || NamesRecord(skip, NameToSkipTime(file)))
         continue;
-      const auto& [changed_in, fellow] = last_changed[group_of(own->first)];
+      const auto& [changed_in, fellow] = last_changed[group_of(own->second.name)];
       if (own->second.written_in < changed_in) return OfTwoSaves(file, folder / fellow);
     }
   }

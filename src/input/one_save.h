@@ -19,8 +19,9 @@ namespace sheaf {
 // Takes the tables of one input.
 class OneSaveCheck {
  public:
-  // Fails if a file was last written before the save that changed another, unless a pattern in `skip` matches
-  // its "NAME:time". `files` have the table's rows, IDs and deletes, and `seals` are as Seals::binding.
+  // Fails if a file was last written before the save that changed another, or in a delta wrote it, unless a
+  // pattern in `skip` matches its "NAME:time". `files` have the table's rows, IDs and deletes, and `seals`
+  // are as Seals::binding.
   Status AddTable(const std::set<std::filesystem::path>& files,
                   const std::map<std::filesystem::path, Seal>& seals, const std::set<std::string>& skip,
                   bool is_delta);

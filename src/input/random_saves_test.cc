@@ -168,8 +168,9 @@ TEST_P(RandomSavesTest, AReusedFolderIsReadIfAndOnlyIfOneSaveWroteAllItsFiles) {
     // With no new byte, it could be a copy.
     if (!has_dense && std::ranges::max(saves | std::views::keys) < save) saves = before;
     for (uint32_t seals = 1 + Draw(2); seals > 0; --seals) ASSERT_TRUE(Seal());
-    const bool is_one_save =
-        std::ranges::max(saves | std::views::keys) <= std::ranges::min(saves | std::views::values);
+    const int last = options_.delta ? std::ranges::max(saves | std::views::values)
+                                    : std::ranges::max(saves | std::views::keys);
+    const bool is_one_save = last <= std::ranges::min(saves | std::views::values);
     const Status read = Read().status();
     ASSERT_EQ(read.ok(), is_one_save) << "save " << save << ": " << read.message();
     ASSERT_TRUE(read.ok() || read.message().find("previous seal") != std::string::npos) << read.message();

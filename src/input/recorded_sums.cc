@@ -208,9 +208,6 @@ class SumChecker {
   // The file is read later, beside the others.
   void AddClaim(const fs::path& to_read, Claim claim) {
     if (!claimed_.emplace(to_read, claim.digest).second) return;
-    std::ranges::transform(claim.digest, claim.digest.begin(),
-                           [](unsigned char c) { return std::tolower(c); });
-    result_.digests[to_read] = claim.digest;
     to_read_.push_back(to_read);
     claims_.push_back(std::move(claim));
   }
@@ -373,7 +370,8 @@ class SumChecker {
     const auto& [record, file, digest, if_different] = claims_[position];
     SHEAF_ASSIGN(const std::unique_ptr<InputFile> opened, OpenDataFile(to_read_[position]));
     SHEAF_ASSIGN(const std::string found, DigestOfFile(*opened, AlgorithmOf(digest), go_on));
-    if (found == digest) return {};
+    const auto lower = [](unsigned char c) { return std::tolower(c); };
+    if (std::ranges::equal(found, digest, {}, {}, lower)) return {};
     return if_different.ok() ? Mismatch(record, file) : if_different;
   }
 

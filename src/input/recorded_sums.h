@@ -23,7 +23,6 @@ struct RecordedSums {
   std::set<std::filesystem::path>
       records;  // The files of checksums that were used, as NormalPath gives them.
   std::set<std::filesystem::path> matched;  // The files that have a checksum, as the caller named them.
-  std::map<std::filesystem::path, std::string> digests;  // Likewise, in lower case. Not Hadoop's.
   // For each list but a seal, its files, as NormalPath gives them. A checksum that is named after its file is
   // no list.
   std::map<std::filesystem::path, std::set<std::filesystem::path>> lists;

@@ -247,6 +247,8 @@ TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
   const auto scan_part = [this](const char* folder) {
     return ScanVersionFolder(Path(folder), {}, {}, Extent::kPart).status().message();
   };
+  const Folder disk;
+  fs::create_directory_symlink(disk.path(), Path("rank1"));
   for (const char* name : {"rank0/t0", "rank0/t1", "rank1/t0", "rank1/t1"})
     out_.Put(Cat(name, "/vectors.npy"), PairsNpy("ab"));
   ASSERT_EQ(Seal(), "");
@@ -254,6 +256,16 @@ TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
   ASSERT_EQ(Seal(), "");
   EXPECT_EQ(scan_part("rank0"), "");  // t0 is frozen.
   EXPECT_THAT(scan_part("rank1"), HasSubstr("rank1/t1/vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, ADeltasOldRowsDoNotPassUnderTheSameIds) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  fs::last_write_time(Path("a/ids.npy"), fs::last_write_time(Path("a/ids.npy")) - std::chrono::seconds(1));
+  ASSERT_EQ(Seal(), "");
+  out_.Put("a/ids.npy", IdsNpy({7})).Put("b/vectors.npy", PairsNpy("xy"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan("a", {.delta = true, .only = {"a"}}),
+              HasSubstr("vectors.npy was in the folder's previous seal"));
 }
 
 TEST_F(SealTest, ADeltasPartMustBeOfTheLastSave) {

@@ -78,6 +78,7 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
     }
   }
   for (auto& [name, file] : list.files) {
+    file.name = name;
     file.times = noted[name];
     std::tie(file.changed_in, file.written_in) = kept.try_emplace(name, list.save, list.save).first->second;
   }

@@ -43,6 +43,7 @@ struct SealedFile {
   // bytes, and the last one that wrote them.
   int64_t changed_in = 0;
   int64_t written_in = 0;
+  std::string name;  // In a list that was read, its key there.
 };
 
 // Names are relative to the list's folder.

@@ -556,7 +556,6 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   SHEAF_ASSIGN(const RecordedSums sums,
                CheckRecordedSums(input.watch.files(), input.watch.folders(), options.skip, interrupted));
   bystanders.MarkUsed(sums.records);
-  input.watch.AddDigests(sums.digests);
   input.passed_over = sums.notices;
   input.is_export |= sums.of_export;
   // Otherwise the names are known to be tables'.

@@ -73,9 +73,9 @@ def test_a_new_mode_fails_no_upload_where_writes_can_go_unseen(unstarted: Cluste
     must_hold(not error, error)
 
 
-@pytest.mark.parametrize("step", ["none", "write"])
-def test_a_seal_tells_a_new_mode_from_a_write_there(unstarted: Cluster, tmp_path: Path, step: str) -> None:
-    assert bool(error_on_ramfs(unstarted, tmp_path, "seal", step)) == (step == "write")
+def test_a_sealed_file_that_is_copied_again_fails_the_upload(unstarted: Cluster, tmp_path: Path) -> None:
+    """It has its checksum before and after, but not while it is read."""
+    assert error_on_ramfs(unstarted, tmp_path, "seal", "write")
 
 
 def publish_during_chmod(cluster: Path, folder: Path, steps: list[str]) -> None:
@@ -88,7 +88,7 @@ def publish_during_chmod(cluster: Path, folder: Path, steps: list[str]) -> None:
     def change_mode(*_: object) -> None:
         while file.stat().st_ctime_ns == saved.st_ctime_ns:
             if "write" in steps:
-                np.save(file, np.zeros((10, 4), np.float32))
+                file.write_bytes(file.read_bytes())
                 os.utime(file, ns=(saved.st_atime_ns, saved.st_mtime_ns))
             file.chmod(0o640)
 
