@@ -1,0 +1,23 @@
+# A record through power cuts, failing disks, restores and upgrades
+
+A model tester who wrote none of the code recorded `50b1e735`, and checked the record with a checker of its own. The earlier records had process and network faults, and few on disks.
+
+| | |
+|---|---|
+| Runs | 14, of 4 to 7 minutes, on 1 to 3 shards, on four overloaded cores. Two were on XFS. Four were rolling upgrades from `cb1553f8`. |
+| Faults | 278, of 65 kinds, with power cuts, full, dead and damaged disks, and 8 restores |
+| Checked | About 2.5 million answers of C++, Python and gRPC readers, 2,558 versions, and 40 exports from surviving nodes |
+| Promises | 81 of the 261, many only in part |
+| Not tried | Go and Java, old clients, clocks, hosted shards |
+
+No answer was wrong, and no unmarked one was stale outside a restore in progress. The checker flagged seven items. The tester put four down to its recorder, and two to the load.
+In the seventh, a new client got `not_found` for its model in the middle of a restore, before any node had started.
+
+The same tester's five finds all came from reading the code and aiming at it, and none from these runs.
+
+## Leads that nobody has followed
+
+- When one zone drops large packets, publishing stopped for 19 s in two tries of seven. [The leader behind such a hole](bugs/leader-behind-mtu-hole-keeps-lead.md) may be only partly mended.
+- One replica with syncs of 10 s held a delta for 40 s, though a spare had the third copy. With `cb1553f8` it took 12 s, in one run each.
+- The warning of fewer than three copies can be false when a holder has just restarted.
+- By reading: a late snapshot's sealed, unpublished copy may never be freed; a holder that keeps crashing may count as advancing; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.
