@@ -13,6 +13,8 @@ It was the third loss of its kind, after [small nodes](roll-onto-small-nodes-los
 | Release nobody below two copies | Not built. A rollout would go down to one copy, and stand-ins that stall on the last source would pile up. |
 | **Note each process's duties when it is first heard** | Chosen. A new leader takes every holder for such a one, so nothing is stored. |
 
-**Cost.** A stand-in that refuses after its restart, or after an election, is unready until another node has the third copy.
+**Later.** A model tester found that copies on dead disks counted towards all the copies, so a rollout wiped the three real ones. They no longer count there, nor in `fewest_copies`: `FailedDisks.TheirCopiesLetNoEmptiedHolderGo`.
+
+**Cost.** A stand-in that refuses after its restart, or [after an election](election-pins-refused-parked-copy.md), is unready until another node has the third copy.
 
 **Tests.** `Handover.ASeatedNodeThatReturnsWithNoRoom…`, `AnEmptiedDrainingNodeStays…` and `ARollbackKeepsAnEmptiedHolderOfItsTarget`.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -505,6 +507,39 @@ TEST(FailedDisks, ALeaderWithoutProofHasTheirCopiesMadeToo) {
   cluster.Run(20s);
   ASSERT_THAT(cluster.Saved().replicas[0], Not(Contains("spare")));
   EXPECT_TRUE(cluster.Holds("spare", 2, 0));
+}
+
+TEST(FailedDisks, TheirCopiesLetNoEmptiedHolderGo) {
+  TestCluster cluster(2);
+  ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
+  FailDisk(cluster.nodes["s0r0"], 1h);
+  cluster.Run(10s);
+  const VersionRecord version = *cluster.Saved().Current();
+  const std::string stand_in = version.holders[0].back();
+  for (const char* name : {"s1r0", "s1r1", "s1r2"}) cluster.nodes[name].free_disk_bytes = 1;
+  cluster.Restart(stand_in);
+  cluster.nodes[stand_in].short_of_memory_for[version.manifest.identity] = 1s;
+  cluster.Run(10s);
+  EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains(stand_in));
+  EXPECT_EQ(cluster.GetStatus().versions.back().fewest_copies, 2);
+}
+
+// Open: journal/bugs/election-pins-refused-parked-copy.md.
+TEST(Handover, KnownGapANewLeaderReleasesAStandInThatNeverHadItsCopy) {
+  TestCluster cluster(2);
+  ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
+  for (auto& [name, node] : cluster.nodes) node.stalled = node.advances = true;
+  cluster.nodes["s0r2"].running = false;
+  cluster.Run(70s);
+  const VersionRecord version = *cluster.Saved().Current();
+  const std::string stand_in = version.holders[0].back();
+  ASSERT_TRUE(stand_in.starts_with("s1"));
+  cluster.Elect();
+  cluster.Run(5s);
+  cluster.nodes[stand_in].short_of_memory_for[version.manifest.identity] = 1s;
+  cluster.Run(10s);
+  const bool is_released = !Lists(cluster.Saved().Current()->holders[0], stand_in);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_released), "is_released");
 }
 
 TEST(FailedDisks, NoOtherCopyIsReleasedOnTheWordOfOne) {

@@ -21,10 +21,14 @@ namespace {
 
 const Catalog& Shown(const Term& term) { return term.in_force ? *term.in_force : term.catalog; }
 
-uint32_t LiveCopies(const Term& term, const VersionRecord& version, uint32_t shard) {
+bool IsLiveCopy(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard) {
+  return term.fleet.Holds(name, version.manifest.identity, shard) &&
+         !term.reach.IsUnreached(name, term.fleet);
+}
+
+uint32_t LastingCopies(const Term& term, const VersionRecord& version, uint32_t shard) {
   return CountNodes(version.holders[shard], [&](const std::string& name) {
-    return term.fleet.Holds(name, version.manifest.identity, shard) &&
-           !term.reach.IsUnreached(name, term.fleet);
+    return IsLiveCopy(term, name, version, shard) && !HasLostDisk(term, name);
   });
 }
 
@@ -180,9 +184,9 @@ std::vector<VersionStatus> DescribeVersions(const Term& term) {
     status.pinned = version.pinned;
     status.promoted_as = version.promoted_as;
     status.retiring = !kept.contains(version.manifest.number);
-    status.fewest_copies = LiveCopies(term, version, 0);
+    status.fewest_copies = LastingCopies(term, version, 0);
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
-      status.fewest_copies = std::min(status.fewest_copies, LiveCopies(term, version, shard));
+      status.fewest_copies = std::min(status.fewest_copies, LastingCopies(term, version, shard));
       status.parked_copies += CountNodes(version.holders[shard], [&](const std::string& name) {
         return !Lists(catalog.replicas[shard], name);
       });
@@ -337,7 +341,9 @@ ClusterStatus DescribeCluster(const Term& term, const Publication& publication, 
     for (const VersionRecord* current : currents) {
       if (shard >= current->holders.size()) continue;
       if (catalog.stamp.noted != Revision()) names = &current->holders[shard];
-      unavailable |= LiveCopies(term, *current, shard) == 0;
+      unavailable |= std::ranges::none_of(current->holders[shard], [&](const std::string& name) {
+        return IsLiveCopy(term, name, *current, shard);
+      });
     }
     if (CountNodes(*names, is_up_to_date) < catalog.replica_count) ++status.under_replicated;
     if (unavailable) ++status.unavailable;

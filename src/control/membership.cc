@@ -112,18 +112,23 @@ void FitSeatsToPlans(Catalog& catalog) {
   catalog.replicas.resize(shards, std::vector<std::string>(catalog.replica_count));
 }
 
+// A node whose disk is failing may have the copy only in its memory.
+bool HoldsOnDisk(const Term& term, const std::string& name, const Uid& identity, uint32_t shard) {
+  return term.fleet.Holds(name, identity, shard) &&
+         term.fleet.LiveReport(name)->disk_failure.code() != Code::kIoError;
+}
+
 // Whether every replica of the shard is up and has the version, by a report that follows the newest saved
 // catalog. An older report could be of a copy that its node has since been told to delete. The seats must be
 // the saved ones too, since a save that is under way may release a node that has just been seated again.
-// A reserved replica counts as stopped, and one with a failing disk may have the copy only in memory.
+// A reserved replica counts as stopped.
 bool ReplicasHold(const Term& term, const Uid& identity, uint32_t shard) {
   const VersionRecord* saved = term.saved ? term.saved->FindVersion(identity) : nullptr;
   if (saved == nullptr || term.saved->replicas[shard] != term.catalog.replicas[shard]) return false;
   return std::ranges::all_of(term.catalog.replicas[shard], [&](const std::string& name) {
-    return Lists(saved->holders[shard], name) && term.fleet.Holds(name, identity, shard) &&
+    return Lists(saved->holders[shard], name) && HoldsOnDisk(term, name, identity, shard) &&
            term.fleet.LiveReport(name)->known == term.saved->stamp && term.reach.Answers(name, term.fleet) &&
-           !IsStoringSeat(term, name) && !term.catalog.reservations.contains(name) &&
-           term.fleet.LiveReport(name)->disk_failure.code() != Code::kIoError;
+           !IsStoringSeat(term, name) && !term.catalog.reservations.contains(name);
   });
 }
 
@@ -170,8 +175,11 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
     if (holders == replicas) continue;
     const bool is_replicated =
         ReplicasHold(term, version.manifest.identity, shard) && !HasJustMoved(term, shard);
+    const auto has_it = [&](const std::string& name) {
+      return HoldsOnDisk(term, name, version.manifest.identity, shard);
+    };
     const bool is_short =
-        CountHeld(term, version, shard) < term.catalog.replica_count && MayHaveSource(term, version, shard);
+        CountNodes(holders, has_it) < term.catalog.replica_count && MayHaveSource(term, version, shard);
     std::erase_if(holders, [&](const std::string& name) {
       if (Lists(replicas, name) || NeededByDraft(term.catalog, name, shard)) return false;
       const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
