@@ -4,7 +4,7 @@
 
 **Cause.** [Holding IDs to their save](seal-keeps-leftover-ids-of-delta.md) brought it. The same bytes and time meant that a file had not been written.
 
-**Fix.** A file that was born after the earlier seal was written, unless that seal is a copy too.
+**Fix.** A file of IDs that was born after the earlier seal was written, unless that seal is a copy too.
 
 **Test.** `SealTest.AFileThatIsCopiedInWithItsTimeWasWritten`.
 

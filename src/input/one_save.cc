@@ -34,9 +34,12 @@ fs::path PartitionOf(const fs::path& file) {
   return partition;
 }
 
-fs::path WithoutWritersNumbers(const fs::path& name) {
+fs::path WithoutWritersNumbers(const fs::path& name, const std::string& writer) {
   fs::path shared;
-  for (const fs::path& step : name) shared /= NamesAWriter(step) ? WithoutDigits(step) : step.native();
+  for (const fs::path& step : name) {
+    const std::string plain = WithoutDigits(step);
+    shared /= plain == writer || NamesAWriter(step) ? plain : step.native();
+  }
   return shared;
 }
 
@@ -70,10 +73,12 @@ Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs
   return {};
 }
 
-Status CheckPartIsAsNewAsItsFellows(const std::vector<fs::path>& files, const std::map<fs::path, Seal>& seals,
-                                    const std::set<std::string>& skip, bool is_delta) {
+Status CheckPartIsAsNewAsItsFellows(const fs::path& part, const std::vector<fs::path>& files,
+                                    const std::map<fs::path, Seal>& seals, const std::set<std::string>& skip,
+                                    bool is_delta) {
+  const std::string writer = WithoutDigits(NormalPath(part).filename());
   const auto group_of = [&](const fs::path& name) {
-    return is_delta ? fs::path() : WithoutWritersNumbers(name);
+    return is_delta ? fs::path() : WithoutWritersNumbers(name, writer);
   };
   for (const auto& [folder, seal] : seals) {
     SHEAF_ASSIGN(const SumsFile list, ReadSumsFile(folder));

@@ -40,7 +40,8 @@ class OneSaveCheck {
 // For one writer's part, which cannot be frozen by itself. Its fellows are the files in the same seal whose
 // paths differ only in a writer's number, as "rank0/t/vectors.npy" and "rank1/t/vectors.npy" do. In a delta,
 // any file that could be data may be of another part.
-Status CheckPartIsAsNewAsItsFellows(const std::vector<std::filesystem::path>& files,
+Status CheckPartIsAsNewAsItsFellows(const std::filesystem::path& part,
+                                    const std::vector<std::filesystem::path>& files,
                                     const std::map<std::filesystem::path, Seal>& seals,
                                     const std::set<std::string>& skip, bool is_delta);
 

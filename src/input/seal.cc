@@ -16,6 +16,7 @@
 #include "input/checkpoint.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
+#include "input/markers.h"
 #include "input/not_data.h"
 #include "input/seal_check.h"
 
@@ -67,12 +68,12 @@ class Sealer {
 
   static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
 
-  // A file that is copied in may keep its time. Its birth shows that, unless the list was copied too.
+  // Fixed IDs may be copied in with their time. Their birth shows that, unless the list was copied too.
   static bool WasWrittenAgain(const SealedFile& before, const FileStamp& now, const FileStamp& list) {
     if (!before.times) return now.modified_ns > list.modified_ns;
     return now.modified_ns != before.times->modified_ns ||
-           (now.created_ns != before.times->created_ns && list.created_ns <= list.modified_ns &&
-            list.modified_ns <= now.created_ns);
+           (MayOutlastSaves(before.name) && now.created_ns != before.times->created_ns &&
+            list.created_ns <= list.modified_ns && list.modified_ns <= now.created_ns);
   }
 
   void DateFiles() {
@@ -87,17 +88,19 @@ class Sealer {
     const FileStamp& listed = (*opened)->stamp();
     const bool has_news = HasNews(*earlier);
     if (!has_news) SHEAF_TRY(CheckHasLostNothing(*earlier));
-    if (!earlier->is_seal || earlier->files.size() < earlier->counted) return {};
+    if (earlier->files.size() < earlier->counted) return {};
     list_.save = std::max(list_.save, earlier->save + 1);  // Clocks differ, and go back.
     DateFiles();
     for (auto& [name, file] : list_.files) {
       const auto found = earlier->files.find(name);
+      // Any other list may leave files out.
+      if (found == earlier->files.end() && !earlier->is_seal) file.changed_in = earlier->save;
       if (found == earlier->files.end() || found->second.digest != file.digest) continue;
       const SealedFile& before = found->second;
       file.changed_in = before.changed_in;
       if (!WasWrittenAgain(before, *file.times, listed)) file.written_in = before.written_in;
     }
-    LeaveLateMarkersUndated(*earlier, listed.modified_ns);
+    if (earlier->is_seal) LeaveLateMarkersUndated(*earlier, listed.modified_ns);
     if (has_news) return {};
     // New times alone may be those of a copy, which must not mend a mixed save.
     for (const fs::path& path : watch_.files()) {

@@ -248,14 +248,34 @@ TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
     return ScanVersionFolder(Path(folder), {}, {}, Extent::kPart).status().message();
   };
   const Folder disk;
-  fs::create_directory_symlink(disk.path(), Path("rank1"));
-  for (const char* name : {"rank0/t0", "rank0/t1", "rank1/t0", "rank1/t1"})
+  fs::create_directory_symlink(disk.path(), Path("job1"));
+  for (const char* name : {"job0/t0", "job0/t1", "job1/t0", "job1/t1"})
     out_.Put(Cat(name, "/vectors.npy"), PairsNpy("ab"));
   ASSERT_EQ(Seal(), "");
-  out_.Put("rank0/t1/vectors.npy", PairsNpy("ef"));
+  out_.Put("job0/t1/vectors.npy", PairsNpy("ef"));
   ASSERT_EQ(Seal(), "");
-  EXPECT_EQ(scan_part("rank0"), "");  // t0 is frozen.
-  EXPECT_THAT(scan_part("rank1"), HasSubstr("rank1/t1/vectors.npy was in the folder's previous seal"));
+  EXPECT_EQ(scan_part("job0"), "");  // t0 is frozen.
+  EXPECT_THAT(scan_part("job1"), HasSubstr("job1/t1/vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, AnotherKindOfListShowsWhatWasKeptToo) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(SealAsIs(), "");
+  out_.Put("SHA256SUMS", List().substr(List().find('\n', List().find("save:")) + 1))
+      .Put("a/ids.npy", IdsNpy({8}));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("a/vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, RowsThatAreRestoredWithTheirTimeWereNotWritten) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(Seal(), "");
+  const auto time = fs::last_write_time(Path("a/vectors.npy"));
+  fs::remove(Path("a/vectors.npy"));
+  out_.Put("a/vectors.npy", PairsNpy("ab")).Put("a/ids.npy", IdsNpy({8}));
+  fs::last_write_time(Path("a/vectors.npy"), time);
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("a/vectors.npy was in the folder's previous seal"));
 }
 
 TEST_F(SealTest, ADeltasOldRowsDoNotPassUnderTheSameIds) {

@@ -1,0 +1,7 @@
+# A rerun that writes the very bytes of a refused save stays refused (open)
+
+**Found by** a model tester of recent fixes.
+
+**Cause.** It leaves the same folder as [a copy of that save](sealing-a-copy-mends-mixed-save.md), which must be refused. `--as-is` gets past it.
+
+**Test.** None expects it to pass. `SealTest.SealingACopyMendsNoMixedSave` has the other run of the pair.
