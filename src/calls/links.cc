@@ -15,7 +15,8 @@ namespace {
 constexpr size_t kMostPrefetched = 32;
 constexpr Duration kDialTimeout = 5s;
 constexpr Duration kLongUnused = 1s;
-constexpr int kRoundTripsOfPatience = 5;  // A handshake takes three.
+constexpr Duration kRationReviewInterval = 50ms;  // so that an idle thread gives places back too
+constexpr int kRoundTripsOfPatience = 5;          // A handshake takes three.
 constexpr Duration kLongestRoundTrip = 400ms;
 constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
@@ -169,11 +170,15 @@ void Links::NoteReply(Link& link, Time now) {
 }
 
 void Links::DialNext() {
-  if (queue_.empty()) return;
+  if (wanted_.ration ? wanted_.all.empty() : queue_.empty()) return;
   loop_.Cancel(turn_timer_);
   const std::optional<PeerId> needed = MostNeeded();
   const std::optional<PeerId> next = needed ? needed : NextInTurn();
-  if (!next) return void(MakeRoom(/*in_need=*/false));
+  if (!next) {
+    MakeRoom(/*in_need=*/false);
+    if (wanted_.ration) turn_timer_ = loop_.After(kRationReviewInterval, [this] { DialNext(); });
+    return;
+  }
   // A dial that no machine has taken costs nobody anything, and must not hold up those to other zones.
   const size_t taken =
       std::ranges::count_if(ungreeted_, [&](PeerId peer) { return links_[peer].connection->is_taken(); });

@@ -242,6 +242,25 @@ TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfS
   loop_.Call([&] { links_.reset(); });
 }
 
+TEST_F(ManyLinksTest, UnderARationThatIsSpentAnIdleThreadGivesItsPlaceBack) {
+  NotedCall call;
+  const std::vector<PeerId> nodes = {1};
+  loop_.Call([&] {
+    links_->Keep(peers_, {.all = nodes, .ration = 1});
+    call.candidates = nodes;
+    call.wanted_by = call.deadline = Now() + 1h;
+    links_->caller().Start(call, Now());
+    links_->DialNext();
+    links_->caller().Cancel(call);
+    EXPECT_EQ(NodesDialled().size(), 1);
+  });
+  // If it was too slow to greet, it has failed instead.
+  AwaitOnLoop([&] {
+    const std::vector<PeerMetrics> states = links_->States(Now());
+    return states.empty() || states.front().detail.find("went silent") != std::string::npos;
+  });
+}
+
 // A slow machine only lets the rule be met.
 TEST_F(ManyLinksTest, UnderARationANodeThatHasJustBeenCalledKeepsItsPlaceHoweverLongItWasIdle) {
   std::array<NotedCall, 3> calls;
