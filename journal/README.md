@@ -126,6 +126,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [witnesses](witnesses.md) | 2027-01-07 | A leader needs proof from witnesses before any change. | `src/control/proof.h` | Stands |
 | [one-rule-for-leases](one-rule-for-leases.md) | 2027-01-09 | A lease lasts 3 s from when most witnesses' own disks had stored nothing newer. | `src/shard/gossip.h`, `src/base/lease_clock.h` | Stands |
 | [histories-that-look-alike](histories-that-look-alike.md) | 2027-01-09 | Only recorded descent, or an administrator, chooses between histories. | `src/control/proof.h`, `src/shard/gossip.h` | Stands |
+| [undoing-each-rule](undoing-each-rule.md) | 2027-01-09 | Each of those rules has a test that fails without it. | `experiments/simulation-mutants` | Stands |
+| [losses-audited](losses-audited.md) | 2027-01-09 | What became of each loss that was listed, seen or suspected at `cb1553f8`. | | Stands |
 | [cold-starts](cold-starts.md) | 2027-01-08 | A restarted witness catches up before it counts, and a cold start moves the numbers to the clock. | `src/control/proof.h`, `src/control/numbering.h` | Stands |
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
 | [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/engine/cluster_judge.h` | Stands |

@@ -56,3 +56,18 @@ and an old etcd looks intact. `ColdStart.EtcdAndADiskOfTheSameMomentAwaitTheWitn
 
 A model tester then tried to break this table. It showed that [frozen nodes](bugs/frozen-lost-nodes-vouch.md) do not belong in it. It also noted, rightly, that the first two rows are choices: the harmless run could be made to pay,
 with a `--base` or a jump after every power cut. And a running router could tell `init` of the first cluster, which was not built, since routers also outlive a cluster that is erased on purpose.
+
+## Four more attempts
+
+Each was built, and run against its expected failure and the leader's tests.
+
+| Run | Attempt | Result |
+|---|---|---|
+| A lone node follows a clone | It believes no caller that a member has moved | [Kept](bugs/clone-takes-lone-spare.md). The harmless run now needs a configured seed or controller. |
+| A delta lands on rows that went back with etcd | Every cold start counts as a restore | Closes it, and fails five tests of plain power cuts. Every trainer would stop after each, so it was not kept. |
+| Version 1 is given again | Every cold start moves the number, even from 1 | Closes it. But a local cluster that is restarted before its first publish would start at the clock, and the last release promises 1. Not kept. |
+| A left-out node undoes an unstamped restore | The leader refuses a catalog that most of its witnesses' own disks lack | Failed. The scripted run still took the later catalog, and the real one had no outcome in 80 s. |
+
+By reading, the last cannot work: the first restored node to start looks like any node that lags, and takes the later catalog from its peer before a majority is there to contradict it.
+
+Two kinds of [simulated run](../tests/sim/README.md#two-histories-at-once) now assert this entry's rule, beside a clone and beside nodes that were left out.

@@ -64,4 +64,8 @@ The wait for a rival leader first began at any first save, the blank one before 
 - Nodes store each command's catalog at once. `forget` takes up to 4.25 s after its node has stopped.
 - Two fields are appended to `CatalogNews`. No format changes.
 
+[Each rule has been undone](undoing-each-rule.md), to see a test fail. The margin between a lease's end and a publish's return is 100 ms, as it was before this rule, and an assertion now names it.
+
+One rolling upgrade on a crowded machine gave 41 needless marks, as its leader lost its lease in etcd. It was not traced. The first cost above would explain it, if that leader was in the middle of a save.
+
 [Nodes whose loss was accepted](histories-that-look-alike.md) can still vouch for each other.

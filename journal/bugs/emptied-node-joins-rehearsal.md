@@ -11,4 +11,4 @@
 **Test.** `RecoveredCallerTest.ANodeWithAnEmptyDiskFollowsNoNoticeAndNoCaller…`.
 
 **Left.** If the seeds that answer are empty too, it believes a caller, which is also how a shard of wiped seeds refills with no controller. `KnownGapNorWhileTheyAreEmptyToo` shows it.
-Believing no caller at all was not built.
+A model tester showed that on real processes too. Believing no caller at all was not built.

@@ -15,7 +15,7 @@ from the spare. The copy's leader also told the spare and the routers where it w
 The first guard alone passed the tester's script, but not an outage of the live controllers. Refusing every branch that the leader's witnesses lack was rejected:
 nodes whose loss was accepted must still give way. The first two guards at first refused any recovery, and [kept them from doing so](lost-nodes-ignore-recovered-cluster.md).
 
-**Tests.** `test_restored_copy.py`, `RecoveredCallerTest.TheCatalogOfACopyIsTakenOnlyFromAPeerThatTheNodeAsked`, `Recovery.ASpareThatHasTheCatalogOfARestoredCopyDisplacesNoProvenLeader`.
+**Tests.** `test_restored_copy.py`, `RecoveredCallerTest.TheCatalogOfACopyIsTakenOnlyFromAPeerThatTheNodeAsked`, `SpareWithACopysCatalog.*`.
 
 **Cost.** The notice lists up to nine disks and addresses.
 

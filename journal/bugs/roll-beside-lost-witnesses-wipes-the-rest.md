@@ -5,5 +5,6 @@
 **Cause.** A wiped witness stops waiting for its replacement once most are wiped or long absent. Until that fix, the lack of a leader's word had held it back all the same.
 
 **Fix.** A leader without proof gives a wiped witness that word only if the majority is beyond return, since too many are seen to be wiped.
+The same tester then got through on the proof that lingers for 2 s, as 0.1.0 allows too. So such a leader no longer tells that witness that the others are lost.
 
 **Test.** `RecoveryTest.AWipedWitnessIsNotReadyWhileAMajorityOfTheOthersMayYetReturn`.

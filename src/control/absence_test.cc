@@ -18,8 +18,11 @@ TEST(Absence, AWipedNodeIsToldToWaitNoLongerOnceItsPeerWouldLoseItsSeat) {
   EXPECT_FALSE(wiped.last_reply.witnesses_lost);
   cluster.Run(10s);
   EXPECT_THAT(wiped.last_reply.absent_peers, ElementsAre("s0r1"));
-  EXPECT_TRUE(wiped.last_reply.witnesses_lost);
+  EXPECT_FALSE(wiped.last_reply.witnesses_lost) << "the other two are a majority, if s0r1 returns";
   EXPECT_THAT(cluster.nodes["s0r2"].last_reply.absent_peers, IsEmpty()) << "it awaits nothing";
+  cluster.Wipe("s0r2");
+  cluster.Run(5s);
+  EXPECT_TRUE(wiped.last_reply.witnesses_lost);
 }
 
 // No draft ends without proof, and no witness is replaced.

@@ -110,7 +110,9 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
       }
       answer.cut_overs = state_.publication->cut_overs();
       answer.absent_peers = FindAbsentPeers(term_, *report);
-      answer.witnesses_lost = AreWitnessesLost(term_, proof_.LackedFor());
+      // A leader that has had proof knows whether a majority may yet return.
+      answer.witnesses_lost =
+          (answer.was_proven || !term_.saved) && AreWitnessesLost(term_, proof_.LackedFor());
       if (is_behind) answer.catalog = proof_.in_force_bytes();
       feed_.Follow(term_.in_force);
       feed_.Shorten(*report, proof_.pending(), answer);

@@ -70,6 +70,17 @@ bool IsMissedAsWitness(const Term& term, const std::string& name) {
   return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
 }
 
+bool MovesUnheardWitness(const Term& term, const Catalog& offered, const Catalog& known) {
+  return term.fleet.InElectionGrace() &&
+         std::ranges::any_of(offered.witnesses, [&](const WitnessId& witness) {
+           const auto before = known.members.find(witness.name);
+           const auto after = offered.members.find(witness.name);
+           return !term.fleet.WasHeard(witness.name) && before != known.members.end() &&
+                  after != offered.members.end() &&
+                  before->second.node.info.address != after->second.node.info.address;
+         });
+}
+
 std::vector<std::string> SeatedNodes(const Catalog& catalog) {
   std::vector<std::string> names;
   for (const auto& seats : catalog.replicas) names.insert(names.end(), seats.begin(), seats.end());
@@ -218,6 +229,8 @@ void Proof::Offer(Catalog catalog, bool in_force) {
   if (!restored_origin_.empty() && origin != restored_origin_) return;
   if (newest_ && stamp.cluster == newest_->stamp.cluster && origin != newest_->cluster().origin()) return;
   const bool is_ahead = in_force ? IsAheadInForce(stamp) : IsAhead(stamp);
+  // The node sends it again, by when the originals of a copy's witnesses have had time to report.
+  if (is_ahead && in_etcd_ && MovesUnheardWitness(term_, *offered, *in_etcd_)) return;
   if (is_ahead && (IsRival(*offered) || IsOfCopy(*offered))) {
     rivals_.insert(stamp.ballot());
     if (stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);

@@ -144,32 +144,60 @@ TEST_F(Recovery, ASpareOfTheAbandonedHistoryDisplacesNothingAndCanDiscardItsCopi
   EXPECT_FALSE(spare.copies.contains({abandoned, 0}));
 }
 
-TEST_F(Recovery, ASpareThatHasTheCatalogOfARestoredCopyDisplacesNoProvenLeader) {
-  AddNode("spare");
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Run(1s);
-  const std::map<std::string, FakeNode> original = nodes;
-  const KvRange own_etcd = etcd.Backup();
+class SpareWithACopysCatalog : public Recovery {
+ protected:
+  void SetUp() override {
+    AddNode("spare");
+    ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+    Run(1s);
+    const std::map<std::string, FakeNode> original = nodes;
+    const KvRange own_etcd = etcd.Backup();
 
-  std::map<std::string, FakeNode> copy = original;
-  for (const std::string& name : kSeated) copy[name].description.info.address = name + ":2";
-  Restore(copy);
-  ASSERT_TRUE(Decide({.next_version = kAboveAnySkip}).ok());
-  ASSERT_THAT(Publish(Replace("rehearsal")), IsVersion(kAboveAnySkip));
-  const Catalog rehearsed = Saved();
+    std::map<std::string, FakeNode> copy = original;
+    for (const std::string& name : kSeated) copy[name].description.info.address = name + ":2";
+    Restore(copy);
+    ASSERT_TRUE(Decide({.next_version = kAboveAnySkip}).ok());
+    ASSERT_THAT(Publish(Replace("rehearsal")), IsVersion(kAboveAnySkip));
+    const Catalog rehearsed = Saved();
 
-  nodes = original;
-  for (const auto& [name, node] : original) Restart(name);
-  etcd.Restore(own_etcd);
-  Elect();
+    nodes = original;
+    for (const auto& [name, node] : original) Restart(name);
+    etcd.Restore(own_etcd);
+    Elect();
+    Run(5s);
+    ASSERT_TRUE(IsNewer(rehearsed.stamp, Saved().stamp));
+    nodes["spare"].stored = rehearsed;
+    Restart("spare");
+  }
+
+  void ElectWithWitnessesAway(Duration time) {
+    for (const std::string& name : kSeated) nodes[name].running = false;
+    Elect();
+    Run(time);
+    for (const std::string& name : kSeated) Restart(name);
+  }
+
+  void ExpectItToBeAnotherHistory() {
+    Run(5s);
+    EXPECT_EQ(Saved().Current()->manifest.number, 1);
+    EXPECT_THAT(GetStatus().recovery.other_histories,
+                ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
+  }
+};
+
+TEST_F(SpareWithACopysCatalog, DisplacesNoProvenLeader) { ExpectItToBeAnotherHistory(); }
+
+TEST_F(SpareWithACopysCatalog, NorOneThatItReachesFirst) {
+  ElectWithWitnessesAway(1s);
+  ExpectItToBeAnotherHistory();
+}
+
+// Open: journal/bugs/clones-spare-reports-first.md.
+TEST_F(SpareWithACopysCatalog, KnownGapNorOneWhoseWitnessesAreLongAway) {
+  ElectWithWitnessesAway(10s);
   Run(5s);
-  ASSERT_TRUE(IsNewer(rehearsed.stamp, Saved().stamp));
-  nodes["spare"].stored = rehearsed;
-  Restart("spare");
-  Run(5s);
-  EXPECT_EQ(Saved().Current()->manifest.number, 1);
-  EXPECT_THAT(GetStatus().recovery.other_histories,
-              ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
+  const bool has_own_rows = GetStatus().version == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_own_rows), "has_own_rows");
 }
 
 class CopyOfASingleDisk : public Recovery, public testing::WithParamInterface<int> {};
