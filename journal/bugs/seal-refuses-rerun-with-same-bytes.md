@@ -4,4 +4,4 @@
 
 **Cause.** It leaves the same folder as [a copy of that save](sealing-a-copy-mends-mixed-save.md), which must be refused. `--as-is` gets past it.
 
-**Test.** None expects it to pass. `SealTest.SealingACopyMendsNoMixedSave` has the other run of the pair.
+**Test.** `test_a_rerun_with_the_bytes_of_a_refused_save_is_published` is expected to fail. `SealTest.SealingACopyMendsNoMixedSave` has the other run of the pair.

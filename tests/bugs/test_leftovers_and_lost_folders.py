@@ -170,3 +170,14 @@ def test_an_export_below_an_older_seal_is_restored(shared: Cluster, tmp_path: Pa
     run(SHEAF, "export", *where, tmp_path / "backup")
     refused = is_refused(lambda: sheaf.publish_files(shared, tmp_path / "backup", model="exported"))
     must_hold(not refused, "a whole export was refused")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a copy of the refused save")
+def test_a_rerun_with_the_bytes_of_a_refused_save_is_published(shared: Cluster, tmp_path: Path) -> None:
+    (folder := tmp_path / "rerun").mkdir()
+    for value, names in (1, ["ids", "vectors"]), (2, ["vectors"]), (2, ["ids", "vectors"]):
+        arrays = {"ids": np.array([7]), "vectors": np.full((1, 4), value, np.float32)}
+        for name in names:
+            np.save(folder / name, arrays[name])
+        sheaf.seal(tmp_path)
+    must_hold(not is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "a whole rerun was refused")
