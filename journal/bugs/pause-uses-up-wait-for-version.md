@@ -7,6 +7,6 @@ A reader that was paused, or whose directory's thread was, had asked nothing, so
 
 **Fix.** Each answer counts for 100 ms at most, and time with none does not count. The three tests ask once again. It was not [the routers' lack of a version](default-client-stays-with-half-blind-routers.md), which ends in another code.
 
-**Cost.** Where a round trip takes over 100 ms, a false floor is refused after ten of them, or at its deadline.
+**Cost.** Where a round trip takes over 100 ms, a false floor is refused after ten of them, or at its deadline, and not after the promised second. `KnownGapSoDoesASecondOfThem` pins that.
 
 **Test.** `APauseOfTheReaderDoesNotShowThatAFloorIsNotPublished`. In `OnlyServersThatAnswerShowThatAFloorIsNotPublished` the servers now keep answering, where one answer stood for a second of them.

@@ -335,6 +335,14 @@ TEST_F(BatchRunnerTest, ADozenSlowAnswersShowThatAFloorIsNotPublished) {
   EXPECT_EQ(asked.code(), Code::kVersionUnavailable);
 }
 
+TEST_F(BatchRunnerTest, KnownGapSoDoesASecondOfThem) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
+  Go();
+  for (int answers = 0; answers < 4; ++answers, Wait(400ms)) HearViewsFor(20ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(asked.code(), Code::kVersionUnavailable), "asked.code()");
+}
+
 TEST_F(BatchRunnerTest, APauseOfTheReaderDoesNotShowThatAFloorIsNotPublished) {
   Begin(LookupPath::kDirect);
   const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
