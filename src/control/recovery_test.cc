@@ -220,6 +220,7 @@ TEST_P(CopyOfASingleDisk, DisplacesNoProvenLeaderThroughASpare) {
   ASSERT_TRUE(Decide({.accept_loss = {"s0r1", "s0r2"}}).ok());
   Run(GetParam() == 0 ? 0s : 2 * options.replace_after);
   const Catalog rehearsed = Saved();
+  Elect();  // The copy's leader holds the heartbeats of nodes that are about to go.
 
   nodes = original;
   for (const auto& [name, node] : original) Restart(name);

@@ -149,7 +149,7 @@ TEST_P(RandomSavesTest, AReusedFolderIsReadIfAndOnlyIfOneSaveWroteAllItsFiles) {
   std::vector<std::pair<int, int>> saves(rows_.size());
   auto moment = fs::last_write_time(Path(rows_[0]));
   ASSERT_TRUE(Seal());
-  for (int save = 1; save < 6; ++save) {
+  for (int save = 1; save < 8; ++save) {
     moment += std::chrono::milliseconds(10);
     const bool is_whole = Draw(3) == 0;
     const auto before = saves;
