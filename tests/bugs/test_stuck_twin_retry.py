@@ -28,7 +28,9 @@ def publish_twin(cluster: Cluster, sent: threading.Event, may_commit: threading.
         sent.set()
 
 
-@pytest.mark.xfail(strict=False, raises=StillBrokenError, reason="untraced, and seen only on overloaded nodes")
+@pytest.mark.xfail(
+    strict=False, raises=StillBrokenError, reason="untraced, and seen only on overloaded nodes"
+)
 def test_one_of_two_publishes_with_one_key_succeeds(tmp_path: Path) -> None:
     sent = [threading.Event(), threading.Event()]
     may_commit = [threading.Event(), threading.Event()]
@@ -36,12 +38,16 @@ def test_one_of_two_publishes_with_one_key_succeeds(tmp_path: Path) -> None:
         running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0) as cluster,
         ThreadPoolExecutor(2) as pool,
     ):
-        first, _ = (pool.submit(publish_twin, cluster, *events) for events in zip(sent, may_commit, strict=True))
+        first, _ = (
+            pool.submit(publish_twin, cluster, *events) for events in zip(sent, may_commit, strict=True)
+        )
         try:
             for each in sent:
                 each.wait()
             may_commit[0].set()
-            while not first.done() and all(each["phase"] != "committing" for each in cluster.status()["drafts"]):
+            while not first.done() and all(
+                each["phase"] != "committing" for each in cluster.status()["drafts"]
+            ):
                 time.sleep(0.01)
             time.sleep(0.2)  # for the nodes to stop taking rows
         finally:
