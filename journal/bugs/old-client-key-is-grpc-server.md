@@ -3,7 +3,7 @@
 **Open.** Found by a model that reviewed the rights.
 
 **Cause.** That release gave every certificate `serverAuth` and the loopback names, and the caller's own library judges the server. So only a caller that dials loopback is exposed, as to a router on its own host.
-Today's certificates of nodes and controllers pass there too.
+So do the certificates that 0.1.0 made for nodes and controllers. [New ones do not](node-key-passes-on-loopback.md).
 
 **Attempt.** The authority's certificate was signed again for `grpc-ca.crt`, with a name constraint that permits only routers' subjects. Servers on loopback then showed a real set of `d8e12f5`.
 

@@ -45,6 +45,11 @@ bool IsForServer(const CertificateRequest& request) {
          Names(request, "controller");
 }
 
+// Sheaf's own clients check no host, and a gRPC caller would take any server that has one for a router.
+bool IsDialledByHost(const CertificateRequest& request) {
+  return request.for_server || Names(request, "router") || !request.hosts.empty();
+}
+
 Status Validate(const CertificateRequest& request) {
   if (!IsPlainText(request.name, "-_.") || request.name.size() > kMaxNameBytes) {
     return Error(Code::kInvalidArgument, "the name '", request.name, "' must be 1 to ", kMaxNameBytes,
@@ -107,9 +112,8 @@ bool AddExtensions(X509* certificate, X509* issuer, const CertificateRequest& re
   }
   return add(NID_authority_key_identifier, "keyid") && add(NID_basic_constraints, "critical,CA:FALSE") &&
          add(NID_key_usage, "critical,digitalSignature") &&
-         (IsForServer(request) ? add(NID_ext_key_usage, "serverAuth,clientAuth") &&
-                                     add(NID_subject_alt_name, AlternativeNames(request.hosts))
-                               : add(NID_ext_key_usage, "clientAuth"));
+         add(NID_ext_key_usage, IsForServer(request) ? "serverAuth,clientAuth" : "clientAuth") &&
+         (!IsDialledByHost(request) || add(NID_subject_alt_name, AlternativeNames(request.hosts)));
 }
 
 // A new key and its certificate, signed by `authority`, or by itself as a new authority if that is null.

@@ -54,8 +54,9 @@ struct CertificateRequest {
   std::vector<std::string> hosts;   // DNS names and IP addresses, for peers that check them.
   uint32_t days = kDefaultDays;
   std::string cluster;  // One more OU field, "cluster:NAME". By default that of the folder's set, if any.
-  // Only a server's certificate has hosts, loopback among them, or passes as a server's with any TLS library.
-  bool for_server = false;          // The rights node, router and controller imply it.
+  // Only a server's certificate has hosts, or passes as a server's with any TLS library. The rights node and
+  // controller make one too, but it is not valid for loopback unless it has other hosts.
+  bool for_server = false;          // The right router implies it.
   std::vector<std::string> models;  // Names, or prefixes with a '*'. One OU field each: "model:PATTERN".
 };
 

@@ -65,6 +65,16 @@ TEST_F(CertificatesTest, OnlyServersCertificatesPassAsServers) {
   EXPECT_FALSE(IssueCertificate(dir_, {.name = "b", .rights = {"node", "publish"}}).ok());
 }
 
+// A gRPC caller goes by the host, and knows nothing of rights.
+TEST_F(CertificatesTest, OfTheClustersServersOnlyRoutersAreValidForLoopback) {
+  for (const std::string_view name : {"node", "controller", "router", "etcd/member"}) {
+    const Certificate certificate = Load(CertificateFilesOf(dir_, name).cert);
+    const int is_dialled_by_host = name == "router" || name == "etcd/member" ? 1 : 0;
+    EXPECT_EQ(X509_check_host(certificate.get(), "localhost", 0, 0, nullptr), is_dialled_by_host) << name;
+    EXPECT_EQ(X509_check_ip_asc(certificate.get(), "127.0.0.1", 0), is_dialled_by_host) << name;
+  }
+}
+
 TEST_F(CertificatesTest, EtcdHasItsOwnAuthorityAndNamesItsHosts) {
   EXPECT_TRUE(SignedBy(dir_ / "node.pem", dir_ / "ca.pem"));
   EXPECT_FALSE(SignedBy(dir_ / "node.pem", dir_ / "etcd/ca.pem"));
