@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "base/test_memory_limit.h"
+#include "store/page_heap.h"
 #include "store/test_util.h"
 
 namespace sheaf::store_test {
@@ -216,6 +218,41 @@ TEST(Footprint, ASweepEndsThoughASmallTableIsPublishedAtEachOfItsSteps) {
     node.Restart();
     EXPECT_TRUE(node.ServesAll());
   }
+}
+
+// As on full processors, where the two take turns on the store's thread.
+TEST(Footprint, ASweepKeepsUpThoughItGetsOneTurnForEachDelta) {
+  constexpr size_t kLongRows = 2000;
+  constexpr uint32_t kLongRowBytes = 16'000;
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kLongRows, kLongRowBytes)}}));
+  node.env.SetCapacity(kLongRows * kLongRowBytes * 23 / 10);
+  for (uint64_t number = 2; number < 24; ++number) {
+    ASSERT_OK(node.Publish(number, number - 1,
+                           {{"t", Fill(kPatch, number, kLongRows / 20, kLongRowBytes, number % 20, 20)}}));
+    node.Drop(number - 1);
+    ASSERT_OK(node.store->Maintain());
+  }
+  EXPECT_TRUE(node.ServesAll());
+}
+
+// While its file was away, its memory went to another version.
+TEST(Footprint, ACopyThatWouldPassTheContainersLimitStaysOnDiskUntilThereIsRoom) {
+  const TestMemoryLimit container(4);
+  Node node({.memory_limit_bytes = PageHeap::kDefaultLimit});
+  ASSERT_OK(node.Publish(1, 0, {{"a", Fill(kReplace, 1, 2 * kRows, kRowBytes)}}));
+  ASSERT_OK(node.env.Rename("segment-1", "away"));
+  ASSERT_THAT(node.Restart().lost, testing::ElementsAre(Key(1)));
+  ASSERT_OK(node.Publish(2, 0, {{"b", Fill(kReplace, 2, 2 * kRows, kRowBytes)}}));
+  ASSERT_OK(node.env.Rename("away", "segment-1"));
+  EXPECT_THAT(node.store->Reload(std::array{Key(1)}), testing::IsEmpty());
+  EXPECT_THAT(node.Restart().lost, testing::SizeIs(1));
+  EXPECT_LT(node.store->usage().memory_bytes, ServerLimits().memory_bytes);
+
+  TestMemoryLimit::Set(6);  // Its default limit is still too low for both.
+  EXPECT_THAT(node.store->Reload(std::array{Key(1), Key(2)}), testing::SizeIs(1));
+  EXPECT_THAT(node.Restart().findings, testing::IsEmpty());
+  EXPECT_TRUE(node.ServesAll());
 }
 
 TEST(Footprint, ASweepOfManyTablesReadsEachSegmentsIndexOnce) {

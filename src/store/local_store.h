@@ -106,6 +106,7 @@ class LocalStore final : public ShardStore {
   Result<bool> MaintainStep();
   Result<bool> RestoreStep();
   Result<bool> SweepStep();
+  void OweSweep(uint64_t written_bytes);
   const Compaction* compaction() const {
     return restoration_ ? static_cast<const Compaction*>(&*restoration_) : sweep_ ? &*sweep_ : nullptr;
   }
@@ -141,7 +142,8 @@ class LocalStore final : public ShardStore {
   std::optional<Restoration> restoration_;  // At most one of these two runs.
   std::optional<Sweep> sweep_;
   SweepGoal sweep_goal_;
-  bool sweep_is_stale_ = false;  // The goal or the copies have changed since it was planned.
+  bool sweep_is_stale_ = false;    // The goal or the copies have changed since it was planned.
+  uint64_t sweep_owed_bytes_ = 0;  // Of work that its next step does besides its own.
   std::optional<Scrubber> scrubber_;
 
   uint64_t last_segment_number_ = 0;

@@ -169,6 +169,7 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
   }
   // Appends are many, so they do not go through every segment.
   disk_bytes_ += records.disk_bytes() - disk_before;
+  OweSweep(records.disk_bytes() - disk_before);
   CountMemory();
   return {};
 }

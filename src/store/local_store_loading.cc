@@ -5,6 +5,13 @@
 #include "store/repack.h"
 
 namespace sheaf {
+namespace {
+
+// What is on the disk loads above the store's limit, but not above the server's: the kernel would end it at
+// every start.
+constexpr uint64_t kAllThatTheServerHas = UINT64_MAX;
+
+}  // namespace
 
 Result<std::unique_ptr<ShardStore>> ShardStore::OpenFirst(Env& env, const StoreOptions& options,
                                                           std::span<const CopyKey> first) {
@@ -48,7 +55,7 @@ Status LocalStore::Recover(std::span<const CopyKey> first) {
       }
       aside_.IsRejected(record) ? aside_.Add(record) : unloaded_.copies.push_back(record);
     }
-    heap_->set_limit_bytes(0);
+    heap_->set_limit_bytes(kAllThatTheServerHas);
     loaded_early_ = LoadFirstCopies(env_, *heap_, options_.threads, unloaded_, first, copies_);
     Publish();
   }
@@ -74,9 +81,9 @@ Damage LocalStore::LoadRest() {
   return std::exchange(unreported_, {});
 }
 
-// The limit holds only beside a draft, which may be fetching the same rows.
+// The store's limit holds only beside a draft, which may be fetching the same rows.
 void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared) {
-  if (drafts_.empty()) heap_->set_limit_bytes(0);
+  if (drafts_.empty()) heap_->set_limit_bytes(kAllThatTheServerHas);
   LoadCopies(env_, *heap_, options_.threads, list, copies_, damage, std::move(spared));
   ReleaseSpareMemory(copies_);
   heap_->set_limit_bytes(options_.memory_limit_bytes);

@@ -3,6 +3,14 @@
 #include "store/repack.h"
 
 namespace sheaf {
+namespace {
+
+// A sweep's work is about three times the live bytes, so it ends before a tenth of them more are written.
+constexpr uint64_t kSweptPerWrittenByte = 32;
+// Uploads and seals wait for a step.
+constexpr uint64_t kMostOwedBytes = uint64_t{256} << 20;
+
+}  // namespace
 
 Result<bool> LocalStore::Maintain() {
   directory_.Reclaim();
@@ -56,7 +64,14 @@ void LocalStore::Purge() {
   upkeep_due_ = true;
 }
 
+// Writers and the sweep share a thread, so turns alone would let writers outrun it when that is slow.
+void LocalStore::OweSweep(uint64_t written_bytes) {
+  if (!sweep_ || !sweep_overdue_) return;
+  sweep_owed_bytes_ = std::min(sweep_owed_bytes_ + (written_bytes * kSweptPerWrittenByte), kMostOwedBytes);
+}
+
 Result<bool> LocalStore::SweepStep() {
+  uint64_t owed_steps = std::exchange(sweep_owed_bytes_, 0) / Compaction::kStepBytes;
   if (sweep_) sweep_->KeepTo(SegmentsOf(copies_));
   if (!sweep_) {
     Sweep::Plan plan = Sweep::MakePlan(copies_, sweep_goal_);
@@ -64,7 +79,8 @@ Result<bool> LocalStore::SweepStep() {
     sweep_.emplace(env_, NewSegmentNumber(), std::move(plan), heap_->scratch_bytes(), options_.index_seed);
     sweep_is_stale_ = false;
   }
-  const Result<bool> complete = sweep_->Step();
+  Result<bool> complete = sweep_->Step();
+  for (; owed_steps > 0 && complete.ok() && !*complete; --owed_steps) complete = sweep_->Step();
   if (complete.ok() && !*complete) return true;
   const bool found_work = !complete.ok() || sweep_->changes_any_chain();
   const Status status = complete.ok() && found_work ? CommitCompaction(*sweep_) : complete.status();
