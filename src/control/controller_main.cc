@@ -1,5 +1,6 @@
 #include "control/controller_main.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/log.h"
@@ -48,18 +49,22 @@ EtcdOptions ReadEtcdOptions(const ConfigFile& file, const NodeConfig& node) {
 }
 
 // The files are read each time, as they are for each connection to etcd.
-void CheckEtcdCertificate(const EtcdOptions& etcd, std::vector<std::string>& troubles) {
-  if (etcd.insecure) return;
+std::vector<std::string> CheckEtcd(const EtcdOptions& etcd) {
+  auto [troubles, members_end_unix_s] = InspectEtcd(etcd);
+  if (etcd.insecure) return troubles;
   const Result<Security> loaded =
       Security::Load({.ca = etcd.ca_path, .cert = etcd.cert_path, .key = etcd.key_path});
-  if (!loaded.ok())
-    return troubles.push_back(Cat("its files for etcd are not taken: ", loaded.status().message()));
+  if (!loaded.ok()) {
+    troubles.push_back(Cat("its files for etcd are not taken: ", loaded.status().message()));
+    return troubles;
+  }
   const int64_t end_unix_s = loaded->keys()->own.expires_unix_s;
   GetGauge("sheaf_etcd_certificate_expiry_timestamp_seconds",
-           "When this controller's certificate for etcd, or its authority's, expires.")
-      .Set(static_cast<double>(end_unix_s));
+           "When this controller's certificate for etcd, its authority's or a member's first expires.")
+      .Set(static_cast<double>(std::min(end_unix_s, members_end_unix_s)));
   if (std::chrono::seconds(end_unix_s - time(nullptr)) < Keyring::kWarnAhead)
     troubles.emplace_back("etcd_cert, or its authority's, expires within two weeks");
+  return troubles;
 }
 
 }  // namespace
@@ -73,11 +78,7 @@ Status RunController(const ConfigFile& file) {
   SHEAF_ASSIGN(const Security security, node.LoadSecurity(Role::kController));
   options.cluster_name = security.identity().cluster().name;
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
-  options.check_etcd = [etcd_options] {
-    std::vector<std::string> troubles = FindEtcdTroubles(etcd_options);
-    CheckEtcdCertificate(etcd_options, troubles);
-    return troubles;
-  };
+  options.check_etcd = [etcd_options] { return CheckEtcd(etcd_options); };
 
   SHEAF_ASSIGN(Security caller, Security::Load(node.credentials));
   Reachability reachability(std::move(caller), Role::kController,

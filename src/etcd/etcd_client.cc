@@ -64,6 +64,14 @@ std::string TargetOf(const SocketAddresses& addresses) {
   return Cat(all_v4 ? "ipv4:" : "ipv6:", list);
 }
 
+// In PEM, after a call. Empty if it had no TLS connection.
+std::string ServersCertificate(const grpc::ClientContext& context) {
+  const std::shared_ptr<const grpc::AuthContext> server = context.auth_context();
+  if (!server) return {};
+  const std::vector<grpc::string_ref> shown = server->FindPropertyValues(GRPC_X509_PEM_CERT_PROPERTY_NAME);
+  return shown.empty() ? std::string() : std::string(shown[0].begin(), shown[0].end());
+}
+
 // The connection to whichever member last answered. Thread-safe.
 class Members {
  public:
@@ -448,28 +456,37 @@ bool IsUnsafeEtcdRelease(const std::string& release) {
   return is_before("3.4.22") || (!is_before("3.5.0") && is_before("3.5.6"));
 }
 
-std::vector<std::string> FindEtcdTroubles(const EtcdOptions& options) {
-  std::vector<std::string> findings;
+EtcdInspection InspectEtcd(const EtcdOptions& options) {
+  EtcdInspection found;
   bool all_refuse = !options.insecure;
   const Result<std::unique_ptr<Members>> members = Members::Create(options);
-  if (!members.ok()) return findings;
+  if (!members.ok()) return found;
   size_t position = 0;
   for (const Members::Member& member : (*members)->Find(kFirstAttemptTimeout)) {
     (*members)->MoveTo(position++);
     pb::StatusResponse response;
+    std::string certificate;
     const auto ask = [&](const Channel& channel, grpc::ClientContext& context) {
-      return pb::Maintenance::Stub(channel).Status(&context, {}, &response);
+      grpc::Status status = pb::Maintenance::Stub(channel).Status(&context, {}, &response);
+      certificate = ServersCertificate(context);
+      return status;
     };
     const grpc::StatusCode code = (*members)->Once(ask, kFirstAttemptTimeout).error_code();
     all_refuse = all_refuse && code == grpc::UNAVAILABLE;
     if (code == grpc::OK && IsUnsafeEtcdRelease(response.version())) {
-      findings.push_back(Cat("etcd at ", member.address, " is release ", response.version(),
-                             ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
+      found.troubles.push_back(Cat("etcd at ", member.address, " is release ", response.version(),
+                                   ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
     }
+    const Result<int64_t> end_unix_s = EndUnixSeconds(certificate);
+    if (!end_unix_s.ok()) continue;
+    found.first_end_unix_s = std::min(found.first_end_unix_s, *end_unix_s);
+    if (std::chrono::seconds(*end_unix_s - time(nullptr)) < Keyring::kWarnAhead)
+      found.troubles.push_back(
+          Cat("the certificate of etcd at ", member.address, " expires within two weeks"));
   }
   if (all_refuse)
-    findings.emplace_back("etcd refuses new connections: check etcd_ca, etcd_cert and etcd_key");
-  return findings;
+    found.troubles.emplace_back("etcd refuses new connections: check etcd_ca, etcd_cert and etcd_key");
+  return found;
 }
 
 Result<std::vector<EtcdMember>> ListEtcdMembers(const EtcdOptions& options) {

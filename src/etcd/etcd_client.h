@@ -26,8 +26,14 @@ Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options);
 
 // Whether a release such as "3.5.2" is older than its makers advise: some of those lose or garble commits.
 bool IsUnsafeEtcdRelease(const std::string& release);
-// Which endpoints run such a release, or that all refuse a connection. It blocks for a few seconds at most.
-std::vector<std::string> FindEtcdTroubles(const EtcdOptions& options);
+
+struct EtcdInspection {
+  // Which endpoints run such a release or show a certificate that ends soon, or that all refuse a connection.
+  std::vector<std::string> troubles;
+  int64_t first_end_unix_s = INT64_MAX;  // Of the certificates of those that answered.
+};
+// It blocks for a few seconds at most.
+EtcdInspection InspectEtcd(const EtcdOptions& options);
 
 struct EtcdMember {
   uint64_t id = 0;

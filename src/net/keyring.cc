@@ -333,6 +333,11 @@ uint64_t PemTexts::Checksum() const {
   return Mix(Mix(sheaf::Checksum(ca)) ^ sheaf::Checksum(cert)) ^ sheaf::Checksum(key);
 }
 
+Result<int64_t> EndUnixSeconds(std::string_view pem) {
+  SHEAF_ASSIGN(const Certificates chain, ParseCertificates(pem));
+  return UnixSecondsOf(X509_get0_notAfter(sk_X509_value(chain.get(), 0)));
+}
+
 Grant AuthorityEnds::Limit(Grant peer) const {
   if (const auto end = unix_s.find(peer.authority); end != unix_s.end())
     peer.expires_unix_s = std::min(peer.expires_unix_s, end->second);

@@ -26,6 +26,9 @@ struct PemTexts {
   uint64_t Checksum() const;
 };
 
+// When the first certificate in `pem` ends, by its own date.
+Result<int64_t> EndUnixSeconds(std::string_view pem);
+
 // When each trusted authority ends, with those above it. A verified chain stops at the peer's signer.
 struct AuthorityEnds {
   // The grant, ending no later than its authority, and revoked if either is.

@@ -224,14 +224,14 @@ TEST(EtcdTest, HalfOfARenewedPairIsNotTaken) {
 
 TEST(EtcdTest, APairThatEtcdRefusesIsReportedAndGivesWayToTheLastThatWorked) {
   Etcd etcd;
-  for (const std::string& trouble : FindEtcdTroubles(etcd.cluster.Etcd()))
+  for (const std::string& trouble : InspectEtcd(etcd.cluster.Etcd()).troubles)
     EXPECT_EQ(trouble.find("etcd_cert"), std::string::npos);
   const CertificateFiles wrong = CertificateFilesOf(etcd.cluster->CertsDir(), "controller");
   Overwrite(etcd.cluster.Etcd().key_path, wrong.key);
   Overwrite(etcd.cluster.Etcd().cert_path, wrong.cert);
   WriteWithoutEachMember(etcd);
   EXPECT_TRUE(Eventually([&] {
-    const std::vector<std::string> findings = FindEtcdTroubles(etcd.cluster.Etcd());
+    const std::vector<std::string> findings = InspectEtcd(etcd.cluster.Etcd()).troubles;
     return !findings.empty() && findings.back().find("etcd_cert") != std::string::npos;
   }));
 }

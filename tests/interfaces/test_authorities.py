@@ -1,5 +1,6 @@
 """Clusters whose certificates come from a company's own tools."""
 
+import re
 import shutil
 import subprocess
 import time
@@ -271,22 +272,29 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
             assert leaked.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
 
 
-def test_a_controller_says_that_its_certificate_for_etcd_ends_soon(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("holder", "right", "warning"),
+    [("controller", "read", "etcd_cert"), ("member", "router", "the certificate of etcd at")],
+)
+def test_a_controller_says_that_a_certificate_for_etcd_ends_soon(
+    tmp_path: Path, holder: str, right: str, warning: str
+) -> None:
     with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0) as cluster:
-        assert "etcd_cert" not in str(cluster.status()["warnings"])
-        (certs := cluster.folder / "certs" / "etcd").joinpath("controller.pem").unlink()
-        run(SHEAF, "certs", "--dir", certs, "--name", "controller", "--right", "read", "--days", 2)
+        assert warning not in str(cluster.status()["warnings"])
+        (certs := cluster.folder / "certs" / "etcd").joinpath(f"{holder}.pem").unlink()
+        run(SHEAF, "certs", "--dir", certs, "--name", holder, "--right", right, "--days", 2)
         name = cluster.processes("controller")[0]["name"]
         for action in ("stop", "start"):
             run(SHEAF, "cluster", action, "--dir", cluster.folder, name)
-        wait_until(lambda: "etcd_cert" in str(cluster.status()["warnings"]))
+        wait_until(lambda: warning in str(cluster.status()["warnings"]))
         direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with direct.open(f"http://{cluster.processes('controller')[0]['http_address']}/metrics") as page:
-            lines = page.read().decode().splitlines()
-        [end] = (
-            float(line.split()[-1]) for line in lines if line.startswith("sheaf_etcd_certificate_expiry")
-        )
-        assert end < time.time() + 3 * 86_400
+
+        def gauge_says_so() -> bool:
+            with direct.open(f"http://{cluster.processes('controller')[0]['http_address']}/metrics") as page:
+                ends = re.findall(r"(?m)^sheaf_etcd_certificate_expiry\w* (.*)", page.read().decode())
+            return [time.time() < float(end) < time.time() + 3 * 86_400 for end in ends] == [True]
+
+        wait_until(gauge_says_so)
 
 
 def test_status_warns_of_half_a_pair_for_etcd(tmp_path: Path) -> None:
