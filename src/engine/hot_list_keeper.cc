@@ -32,7 +32,20 @@ HotListKeeper::HotListKeeper(EventLoop& loop, EventLoop& bulk, std::function<voi
     : loop_(loop), bulk_(bulk), on_change_(std::move(on_change)) {}
 
 void HotListKeeper::Reserve(size_t ids) {
+  ids = std::min(ids, most_);
   if (ids * 2 > capacity_ * 3) capacity_ = std::max(ids, kLeastCapacity);
+}
+
+void HotListKeeper::Limit(size_t ids) {
+  most_ = std::max(ids, kLeastCapacity);
+  if (capacity_ <= most_) return;
+  capacity_ = most_;
+  if (!has_observed_) return;
+  bulk_.Post([this, steady = steady_] {
+    inherited_ = steady;
+    RunsWithinMemory([&] { Count({}); });
+    inherited_.reset();
+  });
 }
 
 Duration HotListKeeper::TimeFor(const LookupSample& sample) const {

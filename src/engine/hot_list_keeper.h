@@ -21,6 +21,8 @@ class HotListKeeper {
 
   // How many IDs the steady list should have room for. Growing much forgets the counts.
   void Reserve(size_t ids);
+  // No more than this, whatever is reserved. Shrinking frees the memory at once, and keeps the hottest.
+  void Limit(size_t ids);
   void Observe(std::vector<LookupSample> samples);
   // Until it has observed anything, the other's steady list becomes its own. Its samples then add to that
   // one's counts, and so outweigh them as fast as they do any earlier traffic. Any thread.
@@ -48,6 +50,7 @@ class HotListKeeper {
   SurgeDetector detector_{RandomSeed()};
   HotListPtr steady_ = std::make_shared<HotList>();
   HotListPtr surges_ = steady_;
+  size_t most_ = SIZE_MAX;
   bool has_observed_ = false;
 
   // `bulk_` only.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <semaphore>
 #include <set>
 
@@ -47,6 +48,32 @@ TEST(HotListKeeper, ItsFirstSamplesAddToAnInheritedList) {
   EXPECT_EQ(ids_after([&] { keeper.Observe(samples(3, 3)); }), (std::vector<uint64_t>{1, 3, 2}));
   keeper.TakeAfter(old);
   loop.Call([&] { EXPECT_EQ(keeper.steady()->sampled, 9); });
+  loop.Stop();
+}
+
+TEST(HotListKeeper, ALimitShrinksAnIdleListAndBoundsLaterGrowth) {
+  constexpr size_t kLimit = 5000;
+  std::vector<uint64_t> ids(4 * kLimit);
+  std::iota(ids.begin(), ids.end(), 0);
+  EventLoop loop("lists");
+  std::counting_semaphore ranked(0);
+  HotListPtr last;
+  HotListKeeper keeper(loop, loop, [&] {
+    if (std::exchange(last, keeper.steady()) != keeper.steady() && keeper.steady()->stamp != 0)
+      ranked.release();
+  });
+  const auto length_after = [&](const std::function<void()>& change) {
+    loop.Call(change);
+    ranked.acquire();
+    return keeper.steady()->ids.size();
+  };
+  const auto learn = [&] {
+    keeper.Reserve(100 * kLimit);
+    keeper.Observe(std::vector(3, LookupSample{.tables = {"t"}, .lengths = {4 * kLimit}, .ids = ids}));
+  };
+  EXPECT_GT(length_after(learn), 3 * kLimit);
+  EXPECT_EQ(length_after([&] { keeper.Limit(kLimit); }), kLimit);
+  EXPECT_EQ(length_after(learn), kLimit);
   loop.Stop();
 }
 

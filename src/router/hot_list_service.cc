@@ -35,6 +35,10 @@ void HotListService::Watch(const WatchHotLists& request, const Responder& respon
       [this, request, responder] { OnWatch({request, responder, Now() + WatchHotLists::kLongestHold}); });
 }
 
+void HotListService::Limit(size_t listed_ids) {
+  loop_.Post([this, listed_ids] { lists_.Limit(listed_ids); });
+}
+
 void HotListService::FillCacheLikeAnotherRouter(FirstFills& fills, const Security& security) {
   const std::shared_ptr<const View> view = engine_.directory().view();
   if (!view || view->versions.empty()) return;

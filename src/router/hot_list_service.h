@@ -11,7 +11,7 @@
 namespace sheaf {
 
 // Clients pick their router at random, so each router sees a fair sample of the whole cluster's traffic.
-// Whatever readers send, its memory is bounded: about 25 MB for the longest list.
+// Whatever readers send, its memory is bounded by Limit().
 class HotListService {
  public:
   HotListService(Engine& engine, std::unique_ptr<EventLoop> loop);
@@ -23,7 +23,8 @@ class HotListService {
   // Any thread.
   void Report(LookupSample sample, const Responder& responder);
   void Watch(const WatchHotLists& request, const Responder& responder);
-  // For the connections that bring those.
+  void Limit(size_t listed_ids);
+  // For the connections that bring samples and watches.
   EventLoop& loop() { return loop_; }
 
   // What all the models of a router share as it starts.

@@ -48,6 +48,26 @@ Result<std::unique_ptr<ServedModels>> ServedModels::Start(const EngineOptions& o
 ServedModels::ServedModels(EngineOptions options, Security security, std::unique_ptr<ServedModel> model)
     : options_(std::move(options)), security_(std::move(security)), default_(std::move(model)) {}
 
+ModelRoom ServedModels::Room() {
+  size_t threads = 0;
+  ForEach([&](ServedModel& model) { threads += model.engine.loops().size(); });
+  const std::shared_ptr<const View> view = default_->engine.directory().view();
+  return {threads, view ? view->nodes.size() : 0};
+}
+
+Result<std::unique_ptr<ServedModel>> ServedModels::StartNamed(const std::string& name, uint32_t serial) {
+  EngineOptions options = options_;
+  options.cluster.model = name;
+  options.threads = Room().ThreadsFor(options_.threads);
+  if (options.threads == 0)
+    return Error(Code::kNoSpace, "its connections to the nodes do not fit in the router's memory");
+  if (options.threads < options_.threads) {
+    LogWarning("the model ", name, " gets one thread: memory is short for more connections to the nodes");
+    options.cpus.clear();
+  }
+  return ServedModel::Start(options, security_, serial);
+}
+
 bool ServedModels::Match(const View& view) {
   // A cluster that was made anew uses the same serials.
   const bool is_same_cluster = std::exchange(cluster_, view.cluster) == view.cluster;
@@ -80,9 +100,7 @@ bool ServedModels::Match(const View& view) {
   }
   for (const auto& [name, serial] : view.models) {
     if (std::ranges::count(named_, serial, &ServedModel::serial) > 0 || Now() < retry_at_) continue;
-    EngineOptions options = options_;
-    options.cluster.model = name;
-    Result<std::unique_ptr<ServedModel>> model = ServedModel::Start(options, security_, serial);
+    Result<std::unique_ptr<ServedModel>> model = StartNamed(name, serial);
     if (!model.ok()) {
       LogWarning("cannot serve the model ", name, ": ", model.status());
       retry_at_ = Now() + kRetryPause;
@@ -90,6 +108,7 @@ bool ServedModels::Match(const View& view) {
     }
     LogInfo("serving the model ", name);
     (*model)->absent_through = matched_through_;
+    (*model)->hot_lists.Limit(ModelRoom::ListedIds(named_.size() + 2));
     const std::lock_guard lock(mutex_);
     named_.push_back(*std::move(model));
   }
@@ -127,8 +146,13 @@ RouterState ServedModels::Follow() {
   return state;
 }
 
+void ServedModels::ShareListMemory() {
+  const size_t each = ModelRoom::ListedIds(named_.size() + 1);
+  ForEach([&](ServedModel& model) { model.hot_lists.Limit(each); });
+}
+
 void ServedModels::ShareCacheMemory() {
-  const uint64_t all = CacheUpkeep::kMemory.bytes();
+  const uint64_t all = Room().cache_bytes();
   std::vector<uint64_t> wanted;
   ForEach([&](ServedModel& model) { wanted.push_back(model.engine.cache_upkeep().wanted_memory()); });
   // The small ones get what they want, and the others equal parts of the rest.
@@ -140,6 +164,7 @@ void ServedModels::ShareCacheMemory() {
 }
 
 void ServedModels::ShareCache() {
+  ShareListMemory();
   ShareCacheMemory();
   double total = 0;
   ForEach([&](ServedModel& model) {

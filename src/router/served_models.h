@@ -14,6 +14,7 @@
 #include "model/read_mark.h"
 #include "model/version_news.h"
 #include "router/hot_list_service.h"
+#include "router/model_room.h"
 
 namespace sheaf {
 
@@ -74,8 +75,8 @@ class ServedModels {
   //
   // Starts and ends engines as models come and go, and brings the news up to date. Call it often.
   RouterState Follow();
-  // Divides a configured `cache_bytes` among the models by their traffic, and keeps their caches within the
-  // memory limit. Call it every second.
+  // Divides a configured `cache_bytes` among the models by their traffic, and keeps their caches and hot
+  // lists within the memory limit. Call it every second.
   void ShareCache();
   // Gives each model that has had no traffic yet the hot lists of its predecessor. Likewise.
   void PassOnHotLists();
@@ -92,6 +93,9 @@ class ServedModels {
     if (found != named_.end()) use(**found);
     return found != named_.end();
   }
+  ModelRoom Room();
+  Result<std::unique_ptr<ServedModel>> StartNamed(const std::string& name, uint32_t serial);
+  void ShareListMemory();
   void ShareCacheMemory();
   // Whether each model in the view has its engine.
   bool Match(const View& view);
