@@ -238,7 +238,7 @@ class Life:
         volumes = {
             each["spec"]["claimRef"]["name"]: Path(each["spec"]["local"]["path"])
             for each in get("pv")["items"]
-            if "claimRef" in each["spec"]
+            if each["status"]["phase"] == "Bound"  # A replaced volume keeps its claim's name.
         }
         copied = [claim for claim in volumes if "shard" in claim][1:]
         kept = max(self.contents)
