@@ -27,6 +27,9 @@ Every pod restarts once more at the upgrade to this chart. Revisions that Helm h
 
 ## Left open
 
-- A rollback, or an upgrade from blindly rendered files, can still restart a second member of etcd.
-- A rollback to the first revision runs the founding job again, which fails by design. As a hook it installed well, and was undone: Helm runs hooks one after another, and in a corrected
-  installation the founding waits for the rollout, whose reservations wait for the founding.
+- An upgrade from blindly rendered files can still restart a second member of etcd. [A rollback](bugs/rollback-takes-etcds-majority.md) no longer can.
+
+## Undone
+
+The founding job as a hook, so that [no rollback runs it again](bugs/rollback-reruns-init-job.md). It installed well. But Helm runs hooks one after another, and in a corrected
+installation the founding waits for the rollout, whose reservations wait for the founding.

@@ -6,4 +6,4 @@
 
 **Fix.** One more step in the manual: see [the chart's guards](../guarding-the-chart.md). Without that step, etcd still refuses to start.
 
-**Test.** `test_a_member_of_etcd_can_be_told_to_join_the_others` reads only what is rendered. The tester's script passed on real pods with the step added.
+**Test.** `replace_a_member_of_etcd` in `make test-kubernetes`. The tester's script follows the earlier manual, and passes only with the step added.

@@ -6,4 +6,4 @@
 
 **Fix.** See [the chart's guards](../guarding-the-chart.md).
 
-**Test.** `evict_pods` in `make test-kubernetes`.
+**Test.** `be_refused_a_restart_of_etcd_with_a_member_away` in `make test-kubernetes`.

@@ -7,6 +7,7 @@ import os
 import subprocess
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -15,8 +16,9 @@ import sheaf
 from tests.checker.service import ROOT, seats_of
 from tests.interfaces.grpc_caller import exit_without_clean_up
 from tests.kubernetes import mishaps
-from tests.kubernetes.load import ROWS, Load, rows_of
+from tests.kubernetes.load import ROWS, Load, read_with_the_last_release, rows_of
 from tests.kubernetes.release import (
+    LAST_RELEASE,
     PATIENCE_S,
     ROLE,
     TIMEOUT,
@@ -42,6 +44,10 @@ def zone_letter(shard_pod: str) -> str:
 
 def await_job(name: str, outcome: str = "Complete") -> None:
     run("kubectl", "wait", f"job/{name}", f"--for=condition={outcome}", TIMEOUT)
+
+
+def revision() -> int:
+    return int(json.loads(run("helm", "status", "sheaf", "--output=json"))["version"])
 
 
 def uninstall() -> None:
@@ -90,11 +96,35 @@ class Life:
         seats = [sorted(places[name] for name in names) for names in seats_of(status)]
         assert seats == [spread] * self.values["shards"], seats
 
-    def install(self) -> None:
+    def prepare(self) -> None:
         run("kubectl", "label", "namespace/default", "pod-security.kubernetes.io/enforce=restricted")
-        self.release.add_volumes()
         self.release.make_authorities()
         self.release.issue_certificates()
+
+    def upgrade_from_the_last_release(self) -> None:
+        """From its chart and its image. Afterwards the namespace is as before."""
+        self.release.add_volumes()
+        flags = ("--set=images.sheaf=localhost/sheaf:last", "--wait", "--wait-for-jobs")
+        run(*self.release.helm("install", *flags, chart=LAST_RELEASE / "deploy/helm/sheaf"))
+        self.release.configure_client()
+        self.publish()
+        load = Load(self.release, last=partial(read_with_the_last_release, self.release))
+        load.check(self.contents)
+        before = identities()
+        run(*self.release.helm("upgrade", "--wait"))
+        self.release.await_pods()
+        assert not before & identities()
+        load.check(self.contents)
+        self.publish()
+        load.check(self.contents)
+        load.end()
+        uninstall()
+        run("kubectl", "delete", "configmap/sheaf-founded")
+        run("kubectl", "delete", "pvc", "--all", TIMEOUT)
+        self.contents.clear()
+
+    def install(self) -> None:
+        self.release.add_volumes()
         run(*self.release.helm("install", "--set-string=shard.resources.requests.cpu=1000"))  # a slip
         until(lambda: len(pods("shard")) == 3 * self.values["shards"], "the pending pods")
         run(*self.release.helm("upgrade"))
@@ -112,6 +142,12 @@ class Life:
         assert answer["tables"]["user"][0]["hex"] == rows_of(1, ALL_IDS)[2].tobytes().hex()
         self.contents[answer["version"]] = 1
         self.release.ask("pin", "--version", answer["version"]).json()
+
+    def undo_the_first_upgrade(self) -> None:
+        """The revision that it returns to has the founding job."""
+        founding = revision()
+        run(*self.release.helm("upgrade", "--set-string=job.podAnnotations.build=bad"))
+        run("helm", "rollback", "sheaf", founding, "--wait", "--wait-for-jobs", TIMEOUT)
 
     def upgrade_every_role(self) -> None:
         run("kubectl", "rollout", "restart", "statefulset/sheaf-shard-a")
@@ -145,12 +181,17 @@ class Life:
         run("kubectl", "uncordon", "machine-0")
         self.release.await_pods()
 
+    def be_refused_a_restart_of_etcd_with_a_member_away(self) -> None:
+        current = revision()
         machine = pods()["sheaf-etcd-0"]["spec"]["nodeName"]
         run("kubectl", "drain", machine, f"--pod-selector={ROLE}=etcd", TIMEOUT)
         until(lambda: get("statefulset/sheaf-etcd")["status"]["readyReplicas"] == 2, "the member's end")
         restart = self.release.helm("upgrade", "--set-string=etcd.podAnnotations.restart=2")
         assert "members is away" in attempt(*restart).stderr
+        assert "rollback-guard" in attempt("helm", "rollback", "sheaf", 2, TIMEOUT).stderr
+        assert get("statefulset/sheaf-etcd")["status"]["readyReplicas"] == 2
         run("kubectl", "uncordon", machine)
+        run("helm", "rollback", "sheaf", current, TIMEOUT)
         self.release.await_pods()
 
     def lose_a_pod_with_no_successor(self) -> None:
@@ -198,7 +239,7 @@ class Life:
 
     def be_refused_a_rollback_that_removes_nodes(self) -> None:
         before = identities()
-        current = json.loads(run("helm", "status", "sheaf", "--output=json"))["version"]
+        current = revision()
         assert "rollback-guard" in attempt("helm", "rollback", "sheaf", 2, TIMEOUT).stderr
         run("helm", "rollback", "sheaf", current, TIMEOUT)
         assert identities() == before
@@ -252,7 +293,9 @@ class Life:
         run("find", *volumes.values(), "-mindepth", 1, "-delete")
         for claim in copied:
             run("cp", "-aT", self.release.folder / claim, volumes[claim])
+        run("kubectl", "delete", "configmap/sheaf-founded")  # as in a new namespace
         run(*self.release.helm("install", "--set=init=false"))
+        assert get("configmap/sheaf-founded")
         founding = self.release.ask("init", "--restore", "--wait=100").json()["id"]
         assert {pod["status"]["phase"] for pod in pods("shard").values()} == {"Pending"}
         run(*self.release.helm("upgrade", "--set=init=false", f"--set-string=restore={founding}"))
@@ -296,12 +339,16 @@ def do(step: Callable[[], None]) -> None:
 
 
 def live(life: Life) -> None:
+    do(life.prepare)
+    do(life.upgrade_from_the_last_release)
     do(life.install)
     do(life.publish_and_read_from_pods)
     load = Load(life.release)
     for step in (
+        life.undo_the_first_upgrade,
         life.upgrade_every_role,
         life.evict_pods,
+        life.be_refused_a_restart_of_etcd_with_a_member_away,
         life.lose_a_pod_with_no_successor,
         life.undo_a_bad_upgrade,
         life.replace_a_member_of_etcd,

@@ -1,5 +1,6 @@
 """Readers on every path, which check each row and repeat no failed lookup."""
 
+import json
 import threading
 import time
 from collections import Counter
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 
 import sheaf
 from tests.interfaces.grpc_caller import load_messages
-from tests.kubernetes.release import DOMAIN, Release, until
+from tests.kubernetes.release import DOMAIN, LAST_RELEASE, Release, attempt, until
 
 ROWS = 10_000
 DIMENSION = 4
@@ -32,6 +33,16 @@ def rows_of(content: int, ids: Ids) -> Rows:
 def read_natively(client: sheaf.Client, ids: Ids) -> tuple[int, Rows]:
     answer = client.lookup({"user": ids}, deadline_ms=DEADLINE_S * 1000)
     return answer.version, answer["user"]
+
+
+def read_with_the_last_release(release: Release, ids: Ids) -> tuple[int, Rows]:
+    program = LAST_RELEASE / "build/release/sheaf"
+    done = attempt(program, "lookup", "--cluster", release.path, "--json", f"user={','.join(map(str, ids))}")
+    if done.returncode:
+        raise ConnectionError(done.stderr)
+    answer = json.loads(done.stdout)
+    rows = bytes.fromhex("".join(row["hex"] for row in answer["tables"]["user"]))
+    return answer["version"], np.frombuffer(rows, np.float32).reshape(-1, DIMENSION)
 
 
 def grpc_reader(release: Release) -> Reader:
@@ -58,12 +69,13 @@ def grpc_reader(release: Release) -> Reader:
 
 
 class Load:
-    def __init__(self, release: Release) -> None:
+    def __init__(self, release: Release, **others: Reader) -> None:
         self._readers: dict[str, Reader] = {
             "auto": partial(read_natively, sheaf.Client(release.path)),
             "routers": partial(read_natively, sheaf.Client(release.path, path="routers")),
             "direct": partial(read_natively, sheaf.Client(release.path, path="direct")),
             "grpc": grpc_reader(release),
+            **others,
         }
         self.answers = Counter(dict.fromkeys(self._readers, 0))
         self._failures: list[str] = []
@@ -93,7 +105,7 @@ class Load:
             ids = draw.zipf(1.1, 200) % ROWS
             try:
                 version, rows = self._readers[way](ids)
-            except (sheaf.SheafError, grpc.RpcError) as error:
+            except (sheaf.SheafError, grpc.RpcError, ConnectionError) as error:
                 self._failures.append(f"{time.strftime('%X')} {way}: {error}")
                 continue
             content = int(rows[0, 0])

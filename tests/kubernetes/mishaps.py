@@ -29,7 +29,9 @@ from tests.kubernetes.release import (
 
 
 def restarts(pod: str) -> int:
-    return sum(each["restartCount"] for each in pods().get(pod, {}).get("status", {}).get("containerStatuses", []))
+    return sum(
+        each["restartCount"] for each in pods().get(pod, {}).get("status", {}).get("containerStatuses", [])
+    )
 
 
 @contextlib.contextmanager

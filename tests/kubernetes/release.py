@@ -14,6 +14,7 @@ from typing import Any
 from tests.checker.service import PROGRAMS, ROOT, Service, eventually
 
 CHART = ROOT / "deploy/helm/sheaf"
+LAST_RELEASE = ROOT / "build/cb1553f8"  # run.sh builds it
 DOMAIN = "default.svc.cluster.local"
 ZONES = ("east", "north", "west")  # of machine-0, machine-1 and machine-2
 PATIENCE_S = 400
@@ -93,11 +94,11 @@ class Release(Service):
         self.values["images"] |= {"sheaf": imported_image(folder.parent / "images"), "pullPolicy": "Never"}
         self.values["shard"]["shareMachines"] = True
 
-    def helm(self, verb: str, *flags: str) -> list[str]:
+    def helm(self, verb: str, *flags: str, chart: Path = CHART) -> list[str]:
         """The command, with the present values."""
         file = self.folder / "values.json"
         file.write_text(json.dumps(self.values))
-        return ["helm", verb, "sheaf", str(CHART), f"--values={file}", TIMEOUT, *flags]
+        return ["helm", verb, "sheaf", str(chart), f"--values={file}", TIMEOUT, *flags]
 
     def add_volumes(self) -> None:
         """Empty local disks, enough for any spread of one release's pods."""

@@ -1,11 +1,11 @@
 """What the chart renders. This needs no Kubernetes."""
 
+import json
 import re
 import subprocess
 
 import pytest
 
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.checker.service import PROGRAMS, ROOT
 from tests.kubernetes.release import CHART, attempt, run
 
@@ -91,18 +91,20 @@ def test_a_member_of_etcd_can_be_told_to_join_the_others() -> None:
     assert "--initial-cluster-state" not in members
 
 
-@pytest.mark.xfail(
-    strict=True, raises=StillBrokenError, reason="a rollback to it runs the founding job again"
-)
-def test_the_first_revisions_manifest_has_no_job() -> None:
-    done = helm("template --no-hooks")
-    assert done.returncode == 0, done.stderr
-    must_hold("kind: Job" not in done.stdout, "a job")
+def test_the_founding_job_carries_its_spec_for_later_revisions() -> None:
+    job = one_object(render(), "name: release-name-init-1")
+    (copy,) = re.findall(r"sheaf/init-spec: (.*)}", job)
+    assert f"\nspec: {json.loads(copy)}" in job
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a rollback can restart a second member")
-def test_a_rollbacks_guard_looks_at_etcd() -> None:
-    must_hold("release-name-etcd" in one_object(render(), "name: release-name-rollback-guard"), "no step")
+def test_without_init_the_cluster_counts_as_founded() -> None:
+    assert "\n  name: release-name-founded\n" not in render()
+    assert "kind: ConfigMap" in one_object(render("init=false"), "\n  name: release-name-founded\n")
+
+
+def test_a_rollbacks_guard_looks_at_the_charts_etcd() -> None:
+    assert "etcd-keeps-its-majority" in one_object(render(), "name: release-name-rollback-guard")
+    assert "etcd-keeps-its-majority" not in render("etcd.existing={e:2379}")
 
 
 def test_rendered_files_have_one_job_of_each_name() -> None:

@@ -12,9 +12,10 @@ spec:
   volumes: {{- include "sheaf.volumes" (list . "admin") | nindent 4 }}
 {{- end }}
 
-{{/* Takes the root, the step's name, and its command, whose words are parted by spaces. */}}
+{{/* Takes the root, the step's name, and its command, as a list of words or a text that spaces part. */}}
 {{- define "sheaf.job.step" -}}
-{{- $words := splitList " " (last .) }}
+{{- $words := last . }}
+{{- if kindIs "string" $words }}{{ $words = splitList " " $words }}{{ end }}
         - name: {{ index . 1 }}
           {{- include "sheaf.container" (list (first .) "job" (first $words)) | nindent 10 }}
           args: {{ rest $words | toJson }}

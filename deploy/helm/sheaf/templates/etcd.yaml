@@ -4,10 +4,7 @@
 {{- $domain := print $name "." (include "sheaf.domain" .) }}
 {{- $members := list }}
 {{- range until 3 }}{{ $members = printf "%s-%d=https://%s-%d.%s:2380" $name . $name . $domain | append $members }}{{ end }}
-{{- /* etcd reads its authorities only as it starts. */}}
-{{- $secret := include "sheaf.secretName" (list . "etcd-member") | lookup "v1" "Secret" .Release.Namespace }}
-{{- $annotations := merge (dict "sheaf/authorities" (dig "data" "ca.crt" "" $secret | sha256sum)) .Values.etcd.podAnnotations }}
-{{- $settings := list $annotations .Chart.Version .Values.images.etcd .Values.images.pullPolicy .Values.images.pullSecrets (pick .Values "etcd" "zones" "zoneLabel" "oneMachine" "clusterDomain" "tls" "podSecurityContext") | toJson | sha256sum }}
+{{- $settings := include "sheaf.etcd.settings" . }}
 {{- /* Kubernetes restarts the members from the highest number down, and does not look at the lower ones. */}}
 {{- $set := lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
 {{- if and (eq (dig "status" "readyReplicas" 0 $set | int) 2) (ne (dig "metadata" "annotations" "sheaf/settings" "" $set) $settings) }}
@@ -35,7 +32,7 @@ spec:
   template:
     metadata:
       labels: {{- include "sheaf.labels" $role | nindent 8 }}
-      annotations: {{ toJson $annotations }}
+      annotations: {{ include "sheaf.etcd.annotations" . }}
     spec:
       {{- include "sheaf.pod" (append $role "") | nindent 6 }}
       {{- include "sheaf.apart" $role | nindent 6 }}

@@ -1,10 +1,14 @@
 {{- /*
 A rollback applies stored manifests, so no template can refuse it. This job does, before anything changes, if its
-revision has another number of shard nodes than the cluster, or would open a zone to evictions.
+revision has another number of shard nodes than the cluster, would open a zone to evictions, or would take
+etcd's majority.
 */}}
 {{- $name := .Release.Name }}
 {{- $require := "kubectl wait --timeout=2s --for=jsonpath=" }}
 {{- $steps := list }}
+{{- if not .Values.etcd.existing }}
+{{- $steps = include "sheaf.etcd.guard" . | fromJsonArray | list . "etcd-keeps-its-majority" | append $steps }}
+{{- end }}
 {{- range $letter, $zone := include "sheaf.zones" . | fromJson }}
 {{- if eq $zone $.Values.shard.drainZone }}
 {{- $isDrained := printf "%s{.spec.selector.matchExpressions[0].values[0]}=%s pdb/%s-shard" $require $letter $name }}
