@@ -16,12 +16,15 @@ constexpr Duration kPauseBetweenRounds = 500ms;
 
 }  // namespace
 
-Reachability::Reachability(Security security, Role role, const NodeInfo& self)
+Reachability::Reachability(const Security& security, Role role, const NodeInfo& self)
     : role_(role),
       address_(self.address),
       token_{self.name, RandomSeed()},
       verdict_(Error(Code::kUnavailable, "finding out whether others reach it at ", self.address)),
-      rpc_(loop_, std::move(security), {.expected = AnyOf(role)}) {}
+      rpc_(loop_, security, {.expected = AnyOf(role)}) {
+  // Tokens tell processes apart, and the cluster may be restored while this one runs.
+  security.identity().BindToFirstAnswer(false);
+}
 
 void Reachability::Route(Server& server) {
   const Rights rights = RightsFor(role_) | kControllerRight;

@@ -24,8 +24,8 @@ namespace sheaf {
 // It has a thread of its own, and any thread may call.
 class Reachability {
  public:
-  // `security` must have an identity of its own, so that an answer binds the server to nothing.
-  Reachability(Security security, Role role, const NodeInfo& self);
+  // `security` must have an identity of its own, which no answer binds to a cluster.
+  Reachability(const Security& security, Role role, const NodeInfo& self);
   Reachability(const Reachability&) = delete;
   Reachability& operator=(const Reachability&) = delete;
   ~Reachability() { loop_.Stop(); }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <future>
 #include <thread>
 
 namespace sheaf {
@@ -17,6 +18,7 @@ class ReachabilityTest : public testing::Test {
     peer_.Handle(kCallBack, kAnyRight, [this](const Bytes&, const Responder& responder) {
       responder.Reply(CalledBack{.answerer = {"router", seen_by_peer_}});
     });
+    front_.AllowUnfounded({kGetProcessToken});
     SHEAF_CHECK(front_.Listen("127.0.0.1:0").ok() && peer_.Listen("127.0.0.1:0").ok() &&
                 older_peer_.Listen("127.0.0.1:0").ok());
     reachability_.emplace(Security::Insecure(), Role::kRouter, NodeInfo{"router", front_.address()});
@@ -50,6 +52,28 @@ TEST_F(ReachabilityTest, APeersCallOutweighsTheServersOwn) {
   seen_by_itself_ = 0;
   seen_by_peer_ = reachability_->token().draw;
   EXPECT_TRUE(ComesToSay(""));
+}
+
+TEST_F(ReachabilityTest, ItsCallsGetThroughAfterARestore) {
+  const auto call = [&] {
+    const auto answered = std::make_shared<std::promise<Status>>();
+    std::future<Status> status = answered->get_future();
+    reachability_->Call(front_.address(), [answered](const Result<ProcessToken>& answer) {
+      answered->set_value(answer.status());
+    });
+    return status.get();
+  };
+  const auto gets_through = [&] {
+    for (const Time end = Now() + 20s; Now() < end; std::this_thread::sleep_for(10ms)) {
+      if (call().ok()) return true;
+    }
+    return false;
+  };
+  const Uid first = Uid::New();
+  security_.identity().SetFounding(first);
+  ASSERT_TRUE(gets_through());
+  security_.identity().SetFounding(Uid::New(), {first});
+  EXPECT_TRUE(gets_through());
 }
 
 TEST_F(ReachabilityTest, HoweverManyOthersAreSilent) {

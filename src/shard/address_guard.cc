@@ -9,8 +9,8 @@ constexpr Duration kInterval = 2s;
 
 }  // namespace
 
-AddressGuard::AddressGuard(const NodeInfo& self, Security security)
-    : address_(self.address), reachability_(std::move(security), Role::kShard, self) {}
+AddressGuard::AddressGuard(const NodeInfo& self, const Security& security)
+    : address_(self.address), reachability_(security, Role::kShard, self) {}
 
 Status AddressGuard::Judge(const Result<ProcessToken>& answer) const {
   const ProcessToken& own = reachability_.token();

@@ -14,7 +14,7 @@ namespace sheaf {
 class AddressGuard {
  public:
   // `security` must have an identity of its own, so that an answer binds the node to nothing.
-  AddressGuard(const NodeInfo& self, Security security);
+  AddressGuard(const NodeInfo& self, const Security& security);
   AddressGuard(const AddressGuard&) = delete;
   AddressGuard& operator=(const AddressGuard&) = delete;
   ~AddressGuard() { reachability_.loop().Stop(); }

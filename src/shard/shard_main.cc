@@ -78,8 +78,8 @@ Status RunShard(const ConfigFile& file) {
   };
 
   PrepareServerProcess();
-  SHEAF_ASSIGN(Security guard_security, Security::Load(node.credentials));
-  AddressGuard guard(settings.node.self.info, std::move(guard_security));
+  SHEAF_ASSIGN(const Security guard_security, Security::Load(node.credentials));
+  AddressGuard guard(settings.node.self.info, guard_security);
   SHEAF_TRY(guard.Check());
   settings.reachability = &guard.reachability();
   settings.node.check_reached = std::bind_front(CheckReached, std::ref(guard.reachability()));
