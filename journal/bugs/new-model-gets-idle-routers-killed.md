@@ -4,7 +4,7 @@
 
 **Cause.** Each thread of each model has a connection to every node, of 27 KB, which no budget counted.
 
-**Fix.** `ModelRoom` counts them before a model starts. Caches give way first, then a further model gets one thread, and at last it is not served, as when threads are short. The tester's router serves all 24, and peaks at 201 MiB.
+**Fix.** `EngineRoom` counts them before a model starts. Caches give way first, then a further model gets one thread, and at last it is not served, as when threads are short. The tester's router serves all 24, and peaks at 201 MiB.
 
 | Not taken | Why |
 |---|---|

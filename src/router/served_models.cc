@@ -48,7 +48,7 @@ Result<std::unique_ptr<ServedModels>> ServedModels::Start(const EngineOptions& o
 ServedModels::ServedModels(EngineOptions options, Security security, std::unique_ptr<ServedModel> model)
     : options_(std::move(options)), security_(std::move(security)), default_(std::move(model)) {}
 
-ModelRoom ServedModels::Room() {
+EngineRoom ServedModels::Room() {
   size_t threads = 0;
   ForEach([&](ServedModel& model) { threads += model.engine.loops().size(); });
   const std::shared_ptr<const View> view = default_->engine.directory().view();
@@ -108,7 +108,7 @@ bool ServedModels::Match(const View& view) {
     }
     LogInfo("serving the model ", name);
     (*model)->absent_through = matched_through_;
-    (*model)->hot_lists.Limit(ModelRoom::ListedIds(named_.size() + 2));
+    (*model)->hot_lists.Limit(EngineRoom::ListedIds(named_.size() + 2));
     const std::lock_guard lock(mutex_);
     named_.push_back(*std::move(model));
   }
@@ -147,7 +147,7 @@ RouterState ServedModels::Follow() {
 }
 
 void ServedModels::ShareListMemory() {
-  const size_t each = ModelRoom::ListedIds(named_.size() + 1);
+  const size_t each = EngineRoom::ListedIds(named_.size() + 1);
   ForEach([&](ServedModel& model) { model.hot_lists.Limit(each); });
 }
 

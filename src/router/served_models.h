@@ -13,8 +13,8 @@
 #include "model/encoded_view.h"
 #include "model/read_mark.h"
 #include "model/version_news.h"
+#include "router/engine_room.h"
 #include "router/hot_list_service.h"
-#include "router/model_room.h"
 
 namespace sheaf {
 
@@ -93,7 +93,7 @@ class ServedModels {
     if (found != named_.end()) use(**found);
     return found != named_.end();
   }
-  ModelRoom Room();
+  EngineRoom Room();
   Result<std::unique_ptr<ServedModel>> StartNamed(const std::string& name, uint32_t serial);
   void ShareListMemory();
   void ShareCacheMemory();

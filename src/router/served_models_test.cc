@@ -24,11 +24,11 @@ TEST(ServedModels, LaterModelsGetOneThreadAndThenNoneAsTheirLinksFillTheMemory) 
   EXPECT_EQ(threads, (std::vector<size_t>{2, 2, 2, 1, 1, 1, 1}));
 }
 
-TEST(ModelRoom, CachesGiveWayToLinks) {
+TEST(EngineRoom, CachesGiveWayToLinks) {
   const TestMemoryLimit limit(2048);
-  EXPECT_EQ(ModelRoom(2, 540).cache_bytes(), 1024 << 20);
-  EXPECT_EQ(ModelRoom(64, 540).cache_bytes(), 335 << 20);
-  EXPECT_EQ(ModelRoom(100, 540).cache_bytes(), 0);
+  EXPECT_EQ(EngineRoom(2, 540).cache_bytes(), 1024 << 20);
+  EXPECT_EQ(EngineRoom(64, 540).cache_bytes(), 335 << 20);
+  EXPECT_EQ(EngineRoom(100, 540).cache_bytes(), 0);
 }
 
 }  // namespace

@@ -10,10 +10,10 @@
 namespace sheaf {
 
 // Each thread of each model has a link to every node. Links come first, and caches give way to them.
-class ModelRoom {
+class EngineRoom {
  public:
   // `threads` are those of all the models that are served.
-  ModelRoom(size_t threads, size_t nodes)
+  EngineRoom(size_t threads, size_t nodes)
       : thread_bytes_(nodes * kLinkBytes), links_(threads * thread_bytes_) {}
 
   // For one more model: `wanted`, or one if room is getting short, or none.
