@@ -44,7 +44,7 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | The same, before a local cluster's version 1, which is then given again. | A new local cluster that is restarted. It is promised to start at 1. |
 | Every clock goes back with the disks, or machines publish before their clocks are set, and a number is given again (`ColdStart.KnownGapClocks…`). | The first start from those disks. Only chance can part them. |
 | A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
-| Witnesses with no leader give way to an unstamped clone of a dead node that has accepted their loss (`NodeLeaseTest.KnownGapWitnessesWithNoLeader…`). | That node has moved, and their loss was accepted. |
+| A node whose file names an unstamped clone follows it, and brings its catalog while etcd is lost or the witnesses are away (`SpareWithACopysCatalog.KnownGap…`). | The witnesses had moved, and that node has the last record of a confirmed version. |
 | Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |

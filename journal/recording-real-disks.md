@@ -20,6 +20,5 @@ The same tester's five finds all came from reading the code and aiming at it, an
 - When one zone drops large packets, publishing stopped for 19 s in two tries of seven. [The leader behind such a hole](bugs/leader-behind-mtu-hole-keeps-lead.md) may be only partly mended.
 - One replica with syncs of 10 s held a delta for 40 s, though a spare had the third copy. With `cb1553f8` it took 12 s, in one run each.
 - The warning of fewer than three copies can be false when a holder has just restarted.
-- By reading: an empty node whose seeds are all dead can no longer join through peers while there is no leader.
 - A router with 256 MiB served 20 to 50% fewer large answers than at `50b1e735`, in one noisy run.
 - By reading: a late snapshot's sealed, unpublished copy may never be freed; a holder that keeps crashing may count as advancing; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.

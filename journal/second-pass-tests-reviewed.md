@@ -13,7 +13,7 @@ Five model testers read the changes to existing tests, each in a part that it ha
 | `UnderARation…` | It counts links by the client's own state, and not sockets. | Still weaker |
 | `test_the_clients_of_dropped_models_are_closed` | It follows the clients' own threads, and not the process's count. | Kept. It still fails if none is closed. |
 | `AnEmptiedDrainingNodeStaysAHolder…` | The node now restarts, so one that is emptied while it runs is not covered. | Still weaker |
-| `NodeRepairTest` | The leader gives a wiped node its catalog, so learning it from peers alone is not covered there. | Still weaker |
+| `NodeRepairTest` | The leader gives a wiped node its catalog, so learning it from peers alone is not covered there. | Restored |
 | A new mode on a sealed file | The case went with a fix that was undone. | The expected failure covers only unsealed files |
 | `SecurityTest`, on a list's signature | It went with a check that was undone. | The gap is pinned |
 

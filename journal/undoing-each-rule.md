@@ -38,9 +38,11 @@ The spare catalog's test had passed because of [a bug](bugs/upgrade-writes-no-sp
 | And the witnesses' † | `LeaseTermsTest.NorWhileTheWitnessesGiveItOne` |
 | A node tries its controllers before a caller's catalog | `NodeLeaseTest.NorDoesOneThatHasJustStartedOrWhoseLeaderLacksProof` |
 | And before a notice | `RecoveredCallerTest.ANodeThatHasJustStartedTriesItsOwnControllersFirst` |
-| An empty node heeds no notice | `RecoveredCallerTest.ANodeWithAnEmptyDiskFollowsNoNotice` |
+| An empty node heeds no notice | `EmptyNodeTest.FollowsNoNotice` |
 | A lone node takes no move from a caller | `NodeLeaseTest.NorDoesOneThatHearsNobodyIfAMemberHasMoved` |
-| Nor from a notice | `RecoveredCallerTest.ANodeFollowsWitnessesThatHaveLeftTheirAddressesOnceASeedSaysSo` |
+| No node does from a notice | `NodeLeaseTest.NorDoTheyFollowItsLeader` |
+| Disputed witnesses abstain | `NodeLeaseTest.WitnessesWithNoLeaderDoNotGiveWayToACopyOfADeadNodeButVouchNoMore` |
+| A leader awaits a witness that is said to have moved | `SpareWithACopysCatalog.NorOneWhoseWitnessesAreLongAway` |
 | A caller's disk is not in two places † | `NodeLeaseTest.NorDoesOneThatHearsTheSameDiskElsewhere` |
 | Nor is a peer's | `NodeLeaseTest.AMemberThatHasGoneOverToACopyTakesNoOtherWithIt` |
 | Nor one in a catalog that the leader is offered † | `CopyOfASingleDisk.DisplacesNoProvenLeaderThroughASpare` |
@@ -56,5 +58,7 @@ The spare catalog's test had passed because of [a bug](bugs/upgrade-writes-no-sp
 | A skipped number is no ancestor's | `LeftOutSpare.StaysAnotherHistoryHoweverManyElectionsFollow` |
 | A frozen witness makes a cold start | `RecoveryTest.WitnessesThatWereFrozenWithTheirLeaderAwaitTheOneThatWasNot` |
 | A wiped witness is unready while a majority may return | `RecoveryTest.AWipedWitnessIsNotReadyWhileAMajorityOfTheOthersMayYetReturn` |
-| An empty node with silent seeds heeds no caller | `RecoveredCallerTest.ANodeWithAnEmptyDiskFollowsNoNoticeAndNoCallerWhileItsSeedsAreSilent` |
+| An empty node heeds only a caller with a seed for a witness | `EmptyNodeTest.JoinsNoCopyThoughThatStillListsItAndASeed` |
+| Nor that one if it has a repair note | `EmptyNodeTest.NorACopyThatHasYetToReplaceItsWitnesses` |
+| Nor any but the restore that is awaited | `EmptyNodeTest.ButNoneThatWasLeftOutOfTheRestoreThatItsLeaderAwaits` |
 | A suspended leader resigns | `Leadership.ASuspensionEndsTheTermThoughEtcdKeptTheLease` |

@@ -18,8 +18,8 @@ SWITCH = """#include <cstdlib>
 }
 """
 SUITES = {
-    "tests/sim/sim_test": "NodeLease*:Recovered*:NodeRecord*:*SpareCatalog*:*/Recovery*/0:*OneHistory*",
-    "src/control/control_test": "LeaseTerms*:ColdStart*:Recovery*:*Restore*:*LeftOut*:*SingleDisk*",
+    "tests/sim/sim_test": "NodeLease*:Recovered*:*Empty*:NodeRecord*:*Spare*:*/Recovery*/0:*OneHistory*",
+    "src/control/control_test": "LeaseTerms*:ColdStart*:Recovery*:*Restore*:*LeftOut*:*SingleDisk*:Spare*",
 }
 GOSSIP, LINK, AGENT = (f"src/shard/{name}.cc" for name in ("gossip", "controller_link", "node_agent"))
 PROOF, FLEET = "src/control/proof.cc", "src/control/fleet.cc"
@@ -117,15 +117,22 @@ RULES = [
         "!compared_ || !link_.finds_no_leader()",
         "false",
     ),
-    ("And before a notice", AGENT, "link_.finds_no_leader()", "!link_.vouched()"),
-    ("An empty node heeds no notice", AGENT, "!catalogs_.known().stamp.cluster.empty()", "true"),
+    (
+        "And before a notice",
+        GOSSIP,
+        "!link_.finds_no_leader() || HasSeenElsewhere(notice.witnesses)",
+        "false",
+    ),
+    ("An empty node heeds no notice", GOSSIP, "known.stamp.cluster.empty()", "false"),
     (
         "A lone node takes no move from a caller",
         GOSSIP,
         "!MovesAnother(offered, known, context_.name())",
         "true",
     ),
-    ("Nor from a notice", GOSSIP, "moved > 0", "false"),
+    ("No node does from a notice", GOSSIP, "std::ranges::all_of(notice.witnesses, is_known)", "true"),
+    ("Disputed witnesses abstain", GOSSIP, "disputed_ == catalogs_.known().stamp", "false"),
+    ("A leader awaits a witness that is said to have moved", PROOF, "!IsAheadInForce(known)", "true"),
     (
         "A caller's disk is not in two places",
         GOSSIP,
@@ -170,12 +177,9 @@ RULES = [
         "!IsMissedAsWitness(term_, report.node.info.name)",
         "true",
     ),
-    (
-        "An empty node with silent seeds heeds no caller",
-        GOSSIP,
-        "!seeds_.empty() && seeds_clusters_.empty()",
-        "false",
-    ),
+    ("An empty node heeds only a caller with a seed for a witness", GOSSIP, "IsOfSeeds(offered)", "true"),
+    ("Nor that one if it has a repair note", GOSSIP, "offered.stamp.noted == Revision()", "true"),
+    ("Nor any but the restore that is awaited", GOSSIP, "awaited != news.stamp.cluster", "false"),
     (
         "A skipped number is no ancestor's",
         "src/protocol/catalog.cc",

@@ -11,4 +11,4 @@
 **Tests.** `clone_simulation`, `test_a_lone_spare_does_not_take_an_unstamped_copy_for_its_own`, `NodeLeaseTest.NorDoesOneThatHasJustStarted…` and `NorDoesOneThatHearsNobody…`.
 `RecoveredCallerTest.ANodeFollowsWitnessesThatHaveLeft…` demanded the belief, and now demands a seed's word.
 
-**Left.** [Witnesses with no leader give way](../histories-that-look-alike.md) to a clone that has accepted their loss, if they cannot hear the disk that it was made from.
+[Witnesses with no leader](witnesses-give-way-to-clone.md) came later.

@@ -4,8 +4,12 @@
 
 **Cause.** A leader knows a clone by the reports of the original witnesses, and had none yet.
 
-**Fix.** In its first 3 s, it puts off a catalog that moves a witness which it has not heard.
+**Fix.** It puts off a catalog that moves a witness which it does not hear. At first it did so only for 3 s, since a witness that has really moved may be dead.
+But then etcd is behind, and proof awaits every witness anyway. So it now waits until that witness reports, or its loss is accepted, and `status` names it.
 
-**Test.** `SpareWithACopysCatalog.NorOneThatItReachesFirst`. The test on real processes now lets the witnesses report first.
+**Cost.** Meanwhile the leader shows etcd's older catalog, with a mark.
 
-**Left.** Witnesses that stay away for longer [look as if they had moved](../histories-that-look-alike.md). `KnownGapNorOneWhoseWitnessesAreLongAway` shows it.
+**Tests.** `SpareWithACopysCatalog.NorOneThatItReachesFirst`, `NorOneWhoseWitnesses…` and `PrevailsOnceTheirLossIsAccepted`. The test on real processes again lets the spare report first.
+
+**Left.** With etcd lost, nothing says where the witnesses were, and the spare [looks like the last to know a confirmed version](../histories-that-look-alike.md#what-is-left). `KnownGapDisplacesNothingWhileEtcdIsLost` shows it.
+Peers that ask the spare while no witness answers believe it too, as does a leader once their loss is accepted.

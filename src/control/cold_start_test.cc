@@ -90,6 +90,16 @@ TEST_F(ColdStart, APlainOneMovesTheNumberToTheClockAndAbortsNoDraftAndNeedsNoBas
   EXPECT_EQ(std::ranges::count(Saved().events, "cold-start", &Event::action), 1);
 }
 
+// Otherwise a copy's would pass for the original's.
+TEST_F(ColdStart, ItsFirstSaveHasTheWitnessesWhereTheyAre) {
+  const Ballot before = Saved().stamp.ballot();
+  nodes["s0r0"].description.info.address = "elsewhere:1";
+  for (const auto& [name, node] : nodes) Restart(name);
+  Elect();
+  RunUntil([&] { return Saved().stamp.ballot() != before; });
+  EXPECT_EQ(Saved().members.at("s0r0").node.info.address, "elsewhere:1");
+}
+
 TEST_F(ColdStart, TwoFromTheSameDisksGiveTheirViewsDifferentRevisions) {
   const Moment moment = Snapshot();
   StartFrom(moment);

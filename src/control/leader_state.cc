@@ -22,7 +22,7 @@ LeaderState::LeaderState(ControlOptions options, const EtcdRecord& found, uint64
 }
 
 bool LeaderState::HasPicture() const {
-  if (proof.AwaitsCatalog()) return false;
+  if (proof.AwaitsCatalog() && !proof.HasPutOffCatalog()) return false;
   if (!term.fleet.InElectionGrace()) return true;
   if (!term.saved) return false;
   const auto is_up = [&](const std::string& name) { return term.fleet.IsUp(name); };

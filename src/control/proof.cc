@@ -70,15 +70,13 @@ bool IsMissedAsWitness(const Term& term, const std::string& name) {
   return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
 }
 
-bool MovesUnheardWitness(const Term& term, const Catalog& offered, const Catalog& known) {
-  return term.fleet.InElectionGrace() &&
-         std::ranges::any_of(offered.witnesses, [&](const WitnessId& witness) {
-           const auto before = known.members.find(witness.name);
-           const auto after = offered.members.find(witness.name);
-           return !term.fleet.WasHeard(witness.name) && before != known.members.end() &&
-                  after != offered.members.end() &&
-                  before->second.node.info.address != after->second.node.info.address;
-         });
+std::vector<std::string> FindMovedWitnesses(const Catalog& offered, const Catalog& known) {
+  return NameWitnesses(offered, [&](const WitnessId& witness) {
+    const auto before = known.members.find(witness.name);
+    const auto after = offered.members.find(witness.name);
+    return before != known.members.end() && after != offered.members.end() &&
+           before->second.node.info.address != after->second.node.info.address;
+  });
 }
 
 std::vector<std::string> SeatedNodes(const Catalog& catalog) {
@@ -222,19 +220,36 @@ bool Proof::AwaitsCatalog() const {
   });
 }
 
-void Proof::Offer(Catalog catalog, bool in_force) {
+// Only a witness that is said to have moved can show whether it was copied. The node sends its catalog again.
+// If that was in force, etcd is behind, and proof would await every witness anyway.
+bool Proof::PutsOff(const Catalog& offered, const CatalogStamp& known) {
+  if (!in_etcd_ || (!term_.fleet.InElectionGrace() && !IsAheadInForce(known))) return false;
+  moved_witnesses_ = FindMovedWitnesses(offered, *in_etcd_);
+  return !AwaitedMovers().empty();
+}
+
+std::vector<std::string> Proof::AwaitedMovers() const {
+  std::vector<std::string> names = moved_witnesses_;
+  std::erase_if(names, [&](const std::string& name) {
+    return term_.fleet.IsUp(name) || outsiders_.nodes().contains(name) ||
+           (accepted_loss_ && Lists(*accepted_loss_, name));
+  });
+  return names;
+}
+
+void Proof::Offer(Catalog catalog, bool in_force, const CatalogStamp& known) {
   const auto offered = std::make_shared<const Catalog>(std::move(catalog));
   const CatalogStamp& stamp = offered->stamp;
   const Uid origin = offered->cluster().origin();
   if (!restored_origin_.empty() && origin != restored_origin_) return;
   if (newest_ && stamp.cluster == newest_->stamp.cluster && origin != newest_->cluster().origin()) return;
   const bool is_ahead = in_force ? IsAheadInForce(stamp) : IsAhead(stamp);
-  // The node sends it again, by when the originals of a copy's witnesses have had time to report.
-  if (is_ahead && in_etcd_ && MovesUnheardWitness(term_, *offered, *in_etcd_)) return;
   if (is_ahead && (IsRival(*offered) || IsOfCopy(*offered))) {
     rivals_.insert(stamp.ballot());
     if (stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
   } else if (is_ahead) {
+    if (PutsOff(*offered, known)) return;
+    moved_witnesses_.clear();
     term_.Log("a shard node has a newer catalog, at version ", stamp.published);
     // Promises to this ballot still hold, unless it has been used for a save.
     if (term_.saved || pending_ || stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
@@ -297,7 +312,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
          {std::pair(&heartbeat.witnessed, false), std::pair(&heartbeat.catalog, true)}) {
       if (!catalog->has_value()) continue;
       SHEAF_TRY((*catalog)->Validate());
-      Offer(**catalog, in_force);
+      Offer(**catalog, in_force, heartbeat.known);
       catalog->reset();
     }
     refusal = Judge(heartbeat);
@@ -407,6 +422,7 @@ std::vector<std::string> Proof::Awaited() const {
     });
     return names;
   }
+  if (HasPutOffCatalog()) return AwaitedMovers();
   return NameWitnesses(*newest_, [&](const WitnessId& witness) {
     return pending_ ? !HasStored(witness) : !HasPromised(witness);
   });
@@ -567,6 +583,7 @@ void Proof::SeekProof() {
 }
 
 void Proof::GoOnAfterColdStart(Catalog& catalog) {
+  RegisterNodes(term_, catalog);  // A copy must not pass its witnesses off as the originals.
   if (MayHaveBeenRestored()) {
     SkipPastRestoredClocks(term_, catalog);
     catalog.resumed_at = catalog.next_number;

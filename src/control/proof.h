@@ -56,6 +56,10 @@ class Proof {
   bool SpeaksForWitnesses() const { return held_ && term_.now() < witnesses_heard_at_ + kProofLasts; }
   // Whether a node is about to send a catalog that is newer than the leader's.
   bool AwaitsCatalog() const;
+  // Whether that catalog waits for witnesses whose absence outlasts an election.
+  bool HasPutOffCatalog() const {
+    return !term_.fleet.InElectionGrace() && !AwaitedMovers().empty() && AwaitsCatalog();
+  }
   // Whether etcd or the witnesses stand behind term.in_force, which otherwise has only some node's word.
   bool Vouches() const { return term_.saved || (newest_ && newest_->stamp.cluster == own_cluster_); }
   // The founding of the cluster, once no node's word can change it.
@@ -99,7 +103,10 @@ class Proof {
   using CatalogHandle = std::shared_ptr<const Catalog>;
 
   void StartOver(uint64_t above_epoch);
-  void Offer(Catalog catalog, bool in_force);
+  // `known` is the stamp of the catalog that the offering node acts on.
+  void Offer(Catalog catalog, bool in_force, const CatalogStamp& known);
+  bool PutsOff(const Catalog& offered, const CatalogStamp& known);
+  std::vector<std::string> AwaitedMovers() const;
   void PutInForce(CatalogHandle catalog, Bytes encoded);
   void PutNoteInForce(Catalog noted);
   bool IsAhead(const CatalogStamp& stamp) const;
@@ -147,6 +154,7 @@ class Proof {
   CatalogHandle in_etcd_;               // null if it has none
   std::map<Uid, ClusterId> foundings_;  // of the restored clusters that nodes have reported
   std::set<Ballot> rivals_;             // of catalogs that are newer by their stamps, but of another history
+  std::vector<std::string> moved_witnesses_;  // by the last catalog that was put off
 
   uint64_t epoch_in_etcd_ = 0;
   Time ballot_at_;

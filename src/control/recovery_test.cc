@@ -192,10 +192,35 @@ TEST_F(SpareWithACopysCatalog, NorOneThatItReachesFirst) {
   ExpectItToBeAnotherHistory();
 }
 
-// Open: journal/bugs/clones-spare-reports-first.md.
-TEST_F(SpareWithACopysCatalog, KnownGapNorOneWhoseWitnessesAreLongAway) {
-  ElectWithWitnessesAway(10s);
+TEST_F(SpareWithACopysCatalog, NorOneWhoseWitnessesAreLongAway) {
+  ElectWithWitnessesAway(1min);
+  ExpectItToBeAnotherHistory();
+}
+
+TEST_F(SpareWithACopysCatalog, NorOneWhoseWitnessesHaveGoneSinceTheyReported) {
+  for (auto& [name, node] : nodes) node.running = false;
   Run(5s);
+  Restart("spare");
+  Run(5s);
+  for (const std::string& name : kSeated) Restart(name);
+  ExpectItToBeAnotherHistory();
+}
+
+// The same run, if the witnesses had really moved, and etcd is a backup from before that.
+TEST_F(SpareWithACopysCatalog, PrevailsOnceTheirLossIsAccepted) {
+  for (const std::string& name : kSeated) nodes[name].running = false;
+  Elect();
+  Run(10s);
+  ASSERT_EQ(GetStatus().recovery.awaited, kSeated);
+  ASSERT_EQ(Decide({.accept_loss = kSeated}).message(), "");
+  EXPECT_EQ(GetStatus().version, kAboveAnySkip);
+}
+
+// Open: journal/bugs/clones-spare-reports-first.md.
+TEST_F(SpareWithACopysCatalog, KnownGapDisplacesNothingWhileEtcdIsLost) {
+  etcd.Restore({});
+  ElectWithWitnessesAway(1s);
+  Run(10s);
   const bool has_own_rows = GetStatus().version == 1;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_own_rows), "has_own_rows");
 }

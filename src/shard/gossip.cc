@@ -27,11 +27,6 @@ bool Outranks(const CatalogStamp& one, const CatalogStamp& other) {
   return Outnumbers(one, other) || (Supersedes(one, other) && !Outnumbers(other, one));
 }
 
-bool KeepsMostWitnesses(const Catalog& offered, const Catalog& known) {
-  const auto is_kept = [&](const WitnessId& witness) { return offered.HasWitness(witness); };
-  return 2 * std::ranges::count_if(known.witnesses, is_kept) > std::ssize(known.witnesses);
-}
-
 bool AddsAddress(const Catalog& offered, const Catalog& known) {
   const auto locate_servers = [](const Catalog& catalog) {
     std::set<std::pair<std::string_view, std::string_view>> servers;
@@ -64,15 +59,25 @@ void Gossip::Start() {
   context_.host.After(kHeadStartForControllers, [this] { BeginRound(); });
 }
 
-bool Gossip::IsOfCopy(const DiskAddresses& witnesses) const {
-  const DiskAddresses own = LocateWitnesses(catalogs_.known());
-  const auto is_elsewhere = [&](const auto& disk) {
-    const auto theirs = witnesses.find(disk.first);
-    return theirs != witnesses.end() && theirs->second != disk.second &&
-           theirs->second != context_.options.self.info.address;
-  };
-  const int64_t moved = catalogs_.known().stamp.published > 0 ? std::ranges::count_if(own, is_elsewhere) : 0;
-  return HasSeenElsewhere(witnesses) || (IsBorneOut() ? 2 * moved > std::ssize(own) : moved > 0);
+bool Gossip::OnNotice(const LeaderNotice& notice) {
+  const Catalog& known = catalogs_.known();
+  // With no cluster, it could not tell its own leader from any other that lists its address.
+  if (known.stamp.cluster.empty() || !link_.finds_no_leader() || HasSeenElsewhere(notice.witnesses))
+    return false;
+  std::set<std::string_view> addresses = {context_.options.self.info.address};
+  for (const auto& [name, member] : known.members) addresses.insert(member.node.info.address);
+  const auto is_known = [&](const auto& witness) { return addresses.contains(witness.second); };
+  if (known.stamp.published == 0 || std::ranges::all_of(notice.witnesses, is_known)) return true;
+  NoteSuccessors(notice.witnesses);
+  return false;
+}
+
+// Either the loss of most of our witnesses was accepted, or a copy's administrator has accepted it.
+void Gossip::NoteSuccessors(const DiskAddresses& witnesses) {
+  const Catalog& known = catalogs_.known();
+  const auto is_kept = [&](const WitnessId& witness) { return witnesses.contains(witness.disk); };
+  if (2 * std::ranges::count_if(known.witnesses, is_kept) <= std::ssize(known.witnesses))
+    disputed_ = known.stamp;
 }
 
 bool Gossip::HasSeenElsewhere(const DiskAddresses& disks) const {
@@ -95,18 +100,28 @@ bool Gossip::HasMetLeaderOf(const CatalogStamp& stamp) const {
           stamp.ballot() == record.stored.ballot());
 }
 
-bool Gossip::MayTakeFromCaller(const Catalog& offered) const {
+// A copy gets proof only from witnesses at its own addresses, and until then has a repair note.
+bool Gossip::IsOfSeeds(const Catalog& offered) const {
+  return offered.stamp.noted == Revision() && std::ranges::any_of(offered.members, [&](const auto& member) {
+           const std::string& address = member.second.node.info.address;
+           return (Lists(seeds_, address) || address == context_.options.self.info.address) &&
+                  (offered.witnesses.empty() ||
+                   std::ranges::count(offered.witnesses, member.first, &WitnessId::name) > 0);
+         });
+}
+
+bool Gossip::HearCaller(const Catalog& offered) {
   const Catalog& known = catalogs_.known();
   if (offered.stamp == witness_.report().taken.stored) return true;
+  if (offered.stamp.cluster != known.stamp.cluster) return IsOfSeeds(offered);
   if (HasMetLeaderOf(offered.stamp) && !AddsAddress(offered, known)) return true;
   if (link_.vouched() || HasSeenElsewhere(LocateWitnesses(offered))) return false;
   if (known.stamp.published == 0 || known.witnesses.empty()) return true;
   if (!compared_ || !link_.finds_no_leader()) return false;
   // Alone, it cannot tell a move from a copy. Its answers are marked until a seed or a controller tells it.
   if (!IsBorneOut()) return !MovesAnother(offered, known, context_.name());
-  // Only a witness whose loss was accepted has nobody else to hear that from.
-  const bool is_witness = std::ranges::count(known.witnesses, context_.name(), &WitnessId::name) > 0;
-  return is_witness && !KeepsMostWitnesses(offered, known);
+  if (Supersedes(offered.stamp, known.stamp)) NoteSuccessors(LocateWitnesses(offered));
+  return false;
 }
 
 void Gossip::OnOtherCluster(const std::string& address, bool is_heir) {
@@ -117,9 +132,9 @@ CatalogNews Gossip::OnAsked(CatalogNews news) {
   const Catalog& known = catalogs_.known();
   if (!news.lessee.empty() && (news.stamp.cluster == known.stamp.cluster || news.stamp.cluster.empty()))
     leases_.Grant(news.lessee, news.stamp.published, known.stamp.published, context_.host.Now());
-  if (!news.catalog.empty() && news.stamp.cluster == known.stamp.cluster) {
+  if (!news.catalog.empty()) {
     const Result<Catalog> offered = ReadCatalog(news.catalog.span());
-    if (offered.ok() && !MayTakeFromCaller(*offered)) news = {.stamp = news.stamp};
+    if (offered.ok() && !HearCaller(*offered)) news = {.stamp = news.stamp};
   }
   return Compare(news);
 }
@@ -154,6 +169,7 @@ bool Gossip::left_behind() const {
 // witness.
 bool Gossip::Abstains() const {
   if (!link_.refusal().ok() || HasMetHeir()) return true;
+  if (disputed_ == catalogs_.known().stamp) return true;
   const Witness::Lead lead = witness_.LeadOver(catalogs_.known());
   return lead.in_nodes || (lead.in_versions && context_.host.LeaseNow() >= link_.lease_end());
 }
@@ -269,9 +285,8 @@ void Gossip::Learn(const CatalogNews& news) {
 
 // A cluster's catalog binds the disk for good, so one peer's word is not enough.
 bool Gossip::MayJoin(const CatalogNews& news) {
-  if (link_.vouched()) return false;
-  if (!seeds_.empty() && seeds_clusters_.empty())
-    return false;  // Any cluster that lists its address may call.
+  const Uid& awaited = catalogs_.known().awaited_founding;
+  if (link_.vouched() || (!awaited.empty() && awaited != news.stamp.cluster)) return false;
   for (const auto& [address, cluster] : seeds_clusters_) {
     if (cluster.empty() || cluster == news.stamp.cluster) continue;
     if (!std::exchange(warned_of_seeds_, true))
@@ -289,6 +304,7 @@ void Gossip::BeginRound() {
   if (link_.vouched() && !catalogs_.empty()) {
     compared_ = true;
     outnumbered_by_ = {};
+    disputed_.reset();
     heir_among_seeds_ = false;
     vouched_until_ = context_.host.LeaseNow() + kWitnessesWordLasts;
     // Once the leader's word has lapsed, only a peer's will do. So they are asked before that.

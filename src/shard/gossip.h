@@ -20,7 +20,8 @@ namespace sheaf {
 // other members, and the seeds. It also asks the catalog's witnesses, in each round. Whichever side is
 // behind takes the other's catalog.
 //
-// A node that has no cluster yet takes a peer's for its own only if no seed is of another.
+// A node that has no cluster yet takes a peer's for its own only if no seed is of another, and a
+// caller's only if that has a seed, or the node itself, for a witness.
 //
 // It keeps to the same strangers for a while. Each new one costs both sides a TLS handshake, and on busy
 // machines that many handshakes starve the controllers, so that no leader returns to end the gossip.
@@ -30,14 +31,13 @@ class Gossip {
 
   void Start();
 
-  // Whether a leader with these witnesses is of a restored copy of the cluster, which knows the original's
-  // addresses. One disk cannot be in two places: it has one that has just answered us at another address, or
-  // most of our witnesses' elsewhere, or any of them while nobody bears out our catalog.
-  // A recovery alone shows nothing, since nodes whose loss was accepted bear each other out.
-  bool IsOfCopy(const DiskAddresses& witnesses) const;
+  // A caller may be of a restored copy of the cluster, which knows the original's addresses, and one address
+  // would lead us to the rest. So we learn of moves only from those whom we ask. A caller's word that most of
+  // our witnesses were replaced only ends our vouching, until a leader or a newer catalog settles it.
 
-  // Answers kCompareCatalogs. A caller may be of such a copy, and one address would lead us to the rest. So
-  // it is not believed in anything that our own leader or witnesses could tell us.
+  // Returns whether to try that leader.
+  bool OnNotice(const LeaderNotice& notice);
+  // Answers kCompareCatalogs.
   CatalogNews OnAsked(CatalogNews news);
 
   // As in ControllerLink.
@@ -100,7 +100,10 @@ class Gossip {
   bool IsInDoubt() const;
   bool Abstains() const;
   bool IsCatchingUp() const;
-  bool MayTakeFromCaller(const Catalog& offered) const;
+  // Returns whether its catalog may be taken.
+  bool HearCaller(const Catalog& offered);
+  bool IsOfSeeds(const Catalog& offered) const;
+  void NoteSuccessors(const DiskAddresses& witnesses);
   bool HasMetLeaderOf(const CatalogStamp& stamp) const;
   bool HasSeenElsewhere(const DiskAddresses& disks) const;
   bool WitnessesBearOut() const;
@@ -127,6 +130,7 @@ class Gossip {
   uint32_t lonely_rounds_ = kMostLonelyRounds;  // in a row, in which no peer of its cluster answered
   Time vouched_until_;                          // by LeaseNow()
   CatalogStamp outnumbered_by_;
+  std::optional<CatalogStamp> disputed_;    // our own, when a caller last named other witnesses
   std::map<std::string, Answers> answers_;  // the recent ones, by address
   PeerLeases leases_;
   Time seed_agrees_until_;

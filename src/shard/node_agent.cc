@@ -521,10 +521,7 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
     }
     case kLeaderNotice: {
       SHEAF_ASSIGN(const auto notice, DecodeRequest<LeaderNotice>(request));
-      // With no cluster, it could not tell its own leader from any other that lists its address.
-      const bool has_cluster = !catalogs_.known().stamp.cluster.empty();
-      if (has_cluster && link_.finds_no_leader() && !gossip_.IsOfCopy(notice.witnesses))
-        link_.OnLeaderAt(notice.address);
+      if (gossip_.OnNotice(notice)) link_.OnLeaderAt(notice.address);
       ReplyWith(reply, {});
       return {};
     }

@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import signal
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -144,10 +143,7 @@ def test_a_spare_whose_seed_leads_it_to_the_copy_does_not_pass_that_on(live: Clu
     assert eventually(lambda: live.metric(spare, "sheaf_shard_version") > 1)
     live.start(*SEATED)
     time.sleep(GOSSIP_S)
-    live.freeze(spare)  # A leader awaits the witnesses only for some seconds, which a busy machine can miss.
     live.start(*live.names("controller"))
-    live.ask("pin", "--version", 1).json()
-    live.signal(signal.SIGCONT, spare)
 
     assert eventually(lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare]])
     assert [live.metric(name, "sheaf_shard_version") for name in SEATED] == [1, 1, 1]

@@ -1,6 +1,5 @@
 // When a node may answer without a mark, and whose catalog it believes.
-#include <gtest/gtest-spi.h>
-
+#include "protocol/leader_notice.h"
 #include "sim/test_nodes.h"
 
 namespace sheaf::sim {
@@ -301,12 +300,30 @@ TEST_F(NodeLeaseTest, NorDoesOneThatHearsNobodyIfAMemberHasMoved) {
   EXPECT_TRUE(TakesFromCaller(copy));
 }
 
-// Open: journal/histories-that-look-alike.md. The next test but one ends with the harmless run.
-TEST_F(NodeLeaseTest, KnownGapWitnessesWithNoLeaderDoNotGiveWayToACopyOfADeadNode) {
+// Or c has moved, and the loss of a and b was accepted. Marks are right for both.
+TEST_F(NodeLeaseTest, WitnessesWithNoLeaderDoNotGiveWayToACopyOfADeadNodeButVouchNoMore) {
   nodes_[2]->Kill(/*power_cut=*/false);
   simulator_.RunFor(kAmpleTime);
-  const bool is_taken = TakesFromCaller(Rehearsed());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_taken), "is_taken");
+  ASSERT_EQ(CountUnmarked(), 2);
+  EXPECT_FALSE(TakesFromCaller(Rehearsed()));
+  simulator_.RunFor(kNodeLease);
+  EXPECT_EQ(CountUnmarked(), 0);
+  Lead();
+  LoseLeader();
+  EXPECT_EQ(CountUnmarked(), 2);
+}
+
+TEST_F(NodeLeaseTest, NorDoTheyFollowItsLeader) {
+  nodes_[2]->Kill(/*power_cut=*/false);
+  simulator_.RunFor(kAmpleTime);
+  network_.Listen("copy", life_, [](uint16_t, const Bytes&, const ReplyTask&) { ADD_FAILURE(); });
+  Catalog before_the_loss = Rehearsed();
+  before_the_loss.witnesses = catalog().witnesses;
+  for (const auto& [copy, unmarked] : {std::pair(before_the_loss, 2), std::pair(Rehearsed(), 0)}) {
+    ASSERT_TRUE(Call(0, kLeaderNotice, Encode(LeaderNotice{"copy", LocateWitnesses(copy)})).ok());
+    simulator_.RunFor(kAmpleTime);
+    EXPECT_EQ(CountUnmarked(), unmarked);
+  }
 }
 
 TEST_F(NodeLeaseTest, AMemberThatHasGoneOverToACopyTakesNoOtherWithIt) {
@@ -322,9 +339,8 @@ TEST_F(NodeLeaseTest, NorDoesOneThatHearsTheSameDiskElsewhere) {
   Catalog of_the_same_leader = Rehearsed();
   of_the_same_leader.stamp.revision = {catalog().stamp.revision.epoch, catalog().stamp.revision.sequence + 1};
   EXPECT_FALSE(TakesFromCaller(of_the_same_leader));
-  nodes_[2]->Kill(/*power_cut=*/false);
   simulator_.RunFor(kAmpleTime);
-  EXPECT_TRUE(TakesFromCaller(Rehearsed())) << "c has moved, and the loss of a and b was accepted";
+  EXPECT_EQ(CountUnmarked(), 3);
 }
 
 }  // namespace

@@ -12,8 +12,7 @@ class NodeRepairTest : public NodeTest {
     network_.Listen("nobody", life_, [this](uint16_t, const Bytes& request, const ReplyTask& reply) {
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
       if (heartbeat.node.info.name == "a") report_ = heartbeat;
-      const bool was_wiped = heartbeat.known.cluster.empty() && control_.catalog.stamp.published > 0;
-      reply(Encode(HeartbeatReply{.session = 1, .catalog = was_wiped ? Encode(control_.catalog) : Bytes()}));
+      reply(Encode(HeartbeatReply{.session = 1}));
     });
     StartNodes();
   }

@@ -270,13 +270,13 @@ class RecoveredCallerTest : public NodeTest {
     simulator_.RunFor(kAmpleTime);
   }
 
-  bool FollowsNotice() {
+  bool FollowsNotice(size_t node = 0) {
     network_.Listen("leader", life_, [this](uint16_t, const Bytes&, const ReplyTask& reply) {
       called_leader_ = true;
       reply(Status(Code::kUnavailable, "not yet"));
     });
     EXPECT_TRUE(
-        Call(0, kLeaderNotice, Encode(LeaderNotice{"leader", LocateWitnesses(control_.catalog)})).ok());
+        Call(node, kLeaderNotice, Encode(LeaderNotice{"leader", LocateWitnesses(control_.catalog)})).ok());
     simulator_.RunFor(kAmpleTime);
     return called_leader_;
   }
@@ -286,12 +286,16 @@ class RecoveredCallerTest : public NodeTest {
 };
 
 // The survivor has moved, and new machines have taken the names of the other two.
-TEST_F(RecoveredCallerTest, NodesWhoseLossWasAcceptedGiveWay) {
+TEST_F(RecoveredCallerTest, NodesWhoseLossWasAcceptedGiveWayOnceASeedSaysSo) {
   control_.catalog.witnesses = {{"a", {2, 1}}, {"b", {2, 2}}, {"c", {1, 3}}};
   for (const NodeInfo& info : infos_) Move(info.name);
-  EXPECT_TRUE(FollowsNotice());
+  EXPECT_FALSE(FollowsNotice());
   TellAll();
-  for (const auto& node : nodes_) EXPECT_EQ(node->agent().catalog().stamp, control_.catalog.stamp);
+  for (const auto& node : nodes_) EXPECT_EQ(node->agent().catalog().stamp, original_);
+
+  AnswerAtSeed();
+  for (const size_t node : {0, 2}) EXPECT_EQ(nodes_[node]->agent().catalog().stamp, control_.catalog.stamp);
+  EXPECT_TRUE(FollowsNotice());
 }
 
 TEST_F(RecoveredCallerTest, ANodeFollowsWitnessesThatHaveLeftTheirAddressesOnceASeedSaysSo) {
@@ -324,22 +328,51 @@ TEST_F(RecoveredCallerTest, ANodeThatHasJustStartedTriesItsOwnControllersFirst) 
   EXPECT_TRUE(FollowsNotice());
 }
 
-TEST_F(RecoveredCallerTest, ANodeWithAnEmptyDiskFollowsNoNoticeAndNoCallerWhileItsSeedsAreSilent) {
-  for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
-  WipeAndStart(0);
+// Its seeds are silent, or else empty too.
+class EmptyNodeTest : public RecoveredCallerTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    RecoveredCallerTest::SetUp();
+    for (const size_t node : {0, 1})
+      GetParam() ? WipeAndStart(node) : nodes_[node]->Kill(/*power_cut=*/false);
+    WipeAndStart(2);
+    simulator_.RunFor(kAmpleTime);
+  }
+
+  bool JoinsCaller() {
+    EXPECT_TRUE(Call(2, kCompareCatalogs, Encode(control_.News())).ok());
+    simulator_.RunFor(kAmpleTime);
+    return !nodes_[2]->catalogs().known().stamp.cluster.empty();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(SeedsAnswer, EmptyNodeTest, testing::Bool());
+
+TEST_P(EmptyNodeTest, FollowsNoNotice) { EXPECT_FALSE(FollowsNotice(2)); }
+
+TEST_P(EmptyNodeTest, JoinsACallerThatHasOneOfItsSeedsForAWitness) { EXPECT_TRUE(JoinsCaller()); }
+
+TEST_P(EmptyNodeTest, ButNoneThatWasLeftOutOfTheRestoreThatItsLeaderAwaits) {
+  Catalog blank{.shard_count = 1, .replica_count = 1, .replicas = {{""}}};
+  blank.stamp.revision = {1, 1};
+  blank.awaited_founding = {2, 2};
+  network_.Listen("nobody", life_, [blank](uint16_t, const Bytes&, const ReplyTask& reply) {
+    reply(Encode(HeartbeatReply{.session = 1, .catalog = Encode(blank)}));
+  });
   simulator_.RunFor(kAmpleTime);
-  EXPECT_FALSE(FollowsNotice());
-  TellAll();
-  EXPECT_EQ(nodes_[0]->agent().catalog().stamp, CatalogStamp());
+  EXPECT_FALSE(JoinsCaller());
 }
 
-// Open: journal/bugs/emptied-node-joins-rehearsal.md.
-TEST_F(RecoveredCallerTest, KnownGapNorWhileTheyAreEmptyToo) {
-  for (const size_t node : {0, 1, 2}) WipeAndStart(node);
-  simulator_.RunFor(kAmpleTime);
-  TellAll();
-  const bool has_joined = !nodes_[0]->catalogs().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined), "has_joined");
+TEST_P(EmptyNodeTest, JoinsNoCopyThoughThatStillListsItAndASeed) {
+  control_.catalog.witnesses = {{"a", {1, 1}}};
+  Move("a");
+  EXPECT_FALSE(JoinsCaller());
+}
+
+TEST_P(EmptyNodeTest, NorACopyThatHasYetToReplaceItsWitnesses) {
+  Move("a");
+  control_.catalog.stamp.noted = {6, 1};
+  EXPECT_FALSE(JoinsCaller());
 }
 
 TEST_F(RecoveredCallerTest, ACopyWhoseFirstNodeAloneHasStartedIsNotHeeded) {

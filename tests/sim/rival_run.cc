@@ -86,13 +86,12 @@ class CloneRun : RivalRun {
   RunResult Play() {
     PublishSome();
     if (!simulator_.failure().empty()) return End();
-    // A cluster with a leader must withstand any clone, and one without must withstand a clone of its
-    // witnesses.
     const bool keeps_leader = simulator_.Chance(0.5);
     simulator_.Count(keeps_leader ? "clones beside a leader" : "clones beside outages");
-    CopyDisks(/*all_witnesses=*/!keeps_leader);
+    CopyDisks();
     if (simulator_.Chance(0.5)) PublishSome();
     if (!keeps_leader) StopAll();
+    if (!keeps_leader && world_.checker.newest().witnesses.size() > 2) Wipe(*simulator_.Pick(world_.nodes));
     controller_.Start();
     for (const auto& node : clones_) StartSoon(*node);
     Repeat(kCheckInterval, [this] { Check(); });
@@ -115,17 +114,18 @@ class CloneRun : RivalRun {
   }
 
  private:
-  void CopyDisks(bool all_witnesses) {
+  void Wipe(SimNode& node) {
+    world_.checker.OnDestroying(node);
+    node.disk().Wipe();
+  }
+
+  void CopyDisks() {
     const Catalog& catalog = world_.checker.newest();
     const SimNode* first = simulator_.Pick(world_.nodes).get();
     const double share = simulator_.random().Fraction();
     NodeOptions options{.cluster_name = catalog.cluster_name, .controllers = {kCloneController}};
     for (const auto& node : world_.nodes) {
-      const auto is_among = [&](const std::vector<WitnessId>& group) {
-        return std::ranges::count(group, node->name(), &WitnessId::name) > 0;
-      };
-      const bool is_needed = all_witnesses && (is_among(catalog.witnesses) || is_among(catalog.incoming));
-      if (node.get() != first && !is_needed && !simulator_.Chance(share)) continue;
+      if (node.get() != first && !simulator_.Chance(share)) continue;
       options.self = {.info = {node->name(), Cat(kClonePrefix, node->address()), node->zone()},
                       .machine = Cat(kClonePrefix, node->name())};
       options.seeds.push_back(options.self.info.address);
