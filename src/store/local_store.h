@@ -38,6 +38,7 @@ struct ReservedDraft {
   Draft records;
   uint64_t reserved_bytes = 0;    // Its staged tables have taken their part of this from the heap.
   uint64_t index_copy_bytes = 0;  // The part that is for pages which a delta copies.
+  uint64_t guessed_bytes = 0;     // The same for patches of unknown size, for as long as it fits.
   std::map<std::string, ExpectedTable> tables;  // Announced or seen.
   // Set once the heap alone is too small: what the free slots of those tables can take.
   uint64_t reused_bytes = 0;
@@ -95,6 +96,7 @@ class LocalStore final : public ShardStore {
 
   Result<ReservedDraft*> FindDraft(const DraftKey& key);
   Status Reserve(ReservedDraft& draft, uint64_t bytes);
+  Status ReserveWithIndex(ReservedDraft& draft, uint64_t row_bytes);
   uint64_t ReusableBytes(const ReservedDraft& draft) const;
   void Stage(ReservedDraft& draft, std::span<const ExpectedTable> expected);
 

@@ -54,17 +54,18 @@ const Snapshot* PatchedBy(const HeldCopies& copies, const ExpectedTable& table) 
   return held != copies.end() ? held->second.copy->FindSnapshot(table.name, table.row_bytes) : nullptr;
 }
 
-// A patch of unknown size may touch every page.
-uint64_t IndexBytesToCopy(const HeldCopies& copies, std::span<const ExpectedTable> expected) {
-  uint64_t bytes = 0;
+// A patch of unknown size may touch every page, or only one.
+void SizeIndexCopies(const HeldCopies& copies, std::span<const ExpectedTable> expected,
+                     ReservedDraft& draft) {
   for (const ExpectedTable& table : expected) {
     if (!table.patched || !copies.contains(table.base)) continue;
-    if (const Snapshot* base = PatchedBy(copies, table))
-      bytes += base->IndexBytesToCopy(table.most_rows > 0 ? table.most_rows : kMaxRowsPerTable);
+    if (const Snapshot* base = PatchedBy(copies, table)) {
+      if (table.most_rows == 0) draft.guessed_bytes += base->IndexBytesToCopy(kMaxRowsPerTable);
+      if (table.most_rows > 0) draft.index_copy_bytes += base->IndexBytesToCopy(table.most_rows);
+    }
     // Pages that it fills again and again get room for half as many rows again.
-    bytes += IndexPage::BucketsFor(table.most_rows) / 2 * sizeof(Bucket);
+    draft.index_copy_bytes += IndexPage::BucketsFor(table.most_rows) / 2 * sizeof(Bucket);
   }
-  return bytes;
 }
 
 uint64_t FreeSlotBytes(const Snapshot& snapshot) {
@@ -104,6 +105,14 @@ Status LocalStore::Reserve(ReservedDraft& draft, uint64_t bytes) {
   return {};
 }
 
+// A guess refuses nothing: without it, the seal takes the pages that it needs, if they fit.
+Status LocalStore::ReserveWithIndex(ReservedDraft& draft, uint64_t row_bytes) {
+  const uint64_t bytes = row_bytes + draft.index_copy_bytes;
+  if (draft.guessed_bytes > 0 && Reserve(draft, bytes + draft.guessed_bytes).ok()) return {};
+  draft.guessed_bytes = 0;
+  return Reserve(draft, bytes);
+}
+
 // Nothing keeps these slots for the draft, so its seal may still find too few.
 uint64_t LocalStore::ReusableBytes(const ReservedDraft& draft) const {
   uint64_t bytes = 0;
@@ -125,8 +134,9 @@ void LocalStore::Stage(ReservedDraft& draft, std::span<const ExpectedTable> expe
     if (table.most_rows > kMaxRowsPerTable) return;
     if (!table.patched) bytes += MemoryForRows(table.most_rows, table.row_bytes);
   }
-  if (bytes == 0 || !heap_->Admit(bytes + draft.index_copy_bytes).ok()) return;
-  draft.reserved_bytes = std::max(draft.reserved_bytes, bytes + draft.index_copy_bytes);
+  const uint64_t index_bytes = draft.index_copy_bytes + draft.guessed_bytes;
+  if (bytes == 0 || !heap_->Admit(bytes + index_bytes).ok()) return;
+  draft.reserved_bytes = std::max(draft.reserved_bytes, bytes + index_bytes);
   draft.records.Stage(*heap_, expected, draft.reserved_bytes);
 }
 
@@ -137,9 +147,9 @@ Status LocalStore::BeginDraft(const DraftKey& key, uint64_t memory_bytes,
   if (is_new)
     draft = drafts_.emplace(key, ReservedDraft{Draft(env_, NewSegmentNumber(), options_.threads)}).first;
   SHEAF_TRY(draft->second.records.failure());
-  if (is_new) draft->second.index_copy_bytes = IndexBytesToCopy(copies_, expected);
+  if (is_new) SizeIndexCopies(copies_, expected, draft->second);
   for (const ExpectedTable& table : expected) draft->second.tables.emplace(table.name, table);
-  Status reserved = Reserve(draft->second, memory_bytes + draft->second.index_copy_bytes);
+  Status reserved = ReserveWithIndex(draft->second, memory_bytes);
   if (reserved.ok() && is_new) Stage(draft->second, expected);
   if (!reserved.ok() && is_new) drafts_.erase(draft);
   UpdateUsage();
@@ -159,7 +169,7 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
       draft->tables[batch.table] = {.name = batch.table, .row_bytes = batch.row_bytes};
   }
   const uint64_t disk_before = records.disk_bytes();
-  Status status = Reserve(*draft, records.MemoryWith(writer, part, batches) + draft->index_copy_bytes);
+  Status status = ReserveWithIndex(*draft, records.MemoryWith(writer, part, batches));
   const bool has_memory = status.ok();
   status = has_memory ? records.Append(writer, part, sequence, batches) : records.Fail(status);
   if (has_memory && status.code() == Code::kNoSpace) Purge();

@@ -342,6 +342,19 @@ TEST(Store, ADeltaOfUnknownSizeReservesNoRoomForRowsThatMayNeverCome) {
   ASSERT_OK(node.store->BeginDraft(Key(2), 0, {&unknown, 1}));
 }
 
+TEST(Store, ASmallPatchOfUnknownSizeNeedsNoRoomForAWholeIndex) {
+  constexpr size_t kRows = 200'000;
+  const Changes whole = {{"t", Fill(kReplace, 1, kRows, 4)}};
+  Node roomy;
+  ASSERT_OK(roomy.Publish(1, 0, whole));
+  Node node({.memory_limit_bytes = roomy.store->usage().memory_bytes + (kRows * 6)});
+  ASSERT_OK(node.Publish(1, 0, whole));
+  const ExpectedTable unknown{.name = "t", .row_bytes = 4, .patched = true, .base = Key(1)};
+  ASSERT_OK(node.store->BeginDraft(Key(2), 0, {&unknown, 1}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, 5, 4)}}));
+  EXPECT_TRUE(node.ServesAll());
+}
+
 TEST(Store, TheEstimateCoversATableOfAnySize) {
   for (const size_t rows : {0, 1, 5, 75, 1000, 2560, 20'000, 164'000}) {
     Node node;
