@@ -6,5 +6,6 @@
 The report's "for version N" is the reader's floor, and we first took it for a snapshot. Snapshots do get `unknown_table`. It took a run in which a table was dropped just before two replicas of every shard died.
 
 **Fix.** `unavailable` counts as an answer only if it says that it is such a denial, the lookup is no snapshot's, a version that it may read does lack the table, and the cluster is not in full health.
+At first any such version would do, however long ago it had been replaced. Now no full health may have come since, unless a fault has then put a disk back or damaged one.
 
-**Test.** `test_only_servers_in_doubt_may_decline_to_deny_a_table_that_the_newest_version_lacks` has a case for each condition. The record of the failed run now passes.
+**Test.** `test_only_servers_in_doubt_may_decline_to_deny_a_table_that_the_newest_version_lacks` and `test_a_doubted_denial_must_come_from…` have a case for each condition. The record of the failed run now passes.

@@ -175,7 +175,7 @@ def _check_order(reader: ReaderRecord, verdict: Verdict) -> None:
             )
 
 
-def may_lack_a_table(reader: ReaderRecord, history: History) -> NDArray[np.bool_]:
+def _may_lack_a_table(reader: ReaderRecord, history: History) -> NDArray[np.bool_]:
     """Whether some version that each lookup was allowed to read lacks one of its tables."""
     result = np.zeros(len(reader.reads), np.bool_)
     for index in np.unique(reader.reads["request"][reader.reads["code"] != Code.OK]):
@@ -195,5 +195,5 @@ def may_lack_a_table(reader: ReaderRecord, history: History) -> NDArray[np.bool_
 def _check_unknown_tables(reader: ReaderRecord, history: History, verdict: Verdict) -> None:
     unknown = reader.reads["code"] == Code.UNKNOWN_TABLE
     verdict.figures["lookups of a dropped table"] += int(unknown.sum())
-    wrong = unknown & ~may_lack_a_table(reader, history)
+    wrong = unknown & ~_may_lack_a_table(reader, history)
     verdict.forbid("exact", reader, wrong, "a table that exists is called unknown")

@@ -2,23 +2,26 @@
 
 import itertools
 import math
+import re
 from dataclasses import dataclass
 
 import numpy as np
 
-from tests.checker.answers import EXACT_STYLES, may_lack_a_table
+from tests.checker.answers import EXACT_STYLES
 from tests.checker.history import History, Version
 from tests.checker.obligations import SETTLE_S, Mask, Obligations, Span, inside, overlaps
 from tests.checker.record import GRPC, Code, Flag, ReaderRecord, Record, Style, clock_text
 from tests.checker.retention import dropped_at
 from tests.checker.verdict import Verdict
-from tests.checker.workload import SIDE_MODEL
+from tests.checker.workload import SIDE_MODEL, requests
 
 # A reader may take this long past its deadline to end a lookup, since it shares its processors.
 OVERRUN_S = 1.0
 # Whether these are true is for answers.py to say.
 ANSWERS = (Code.OK, Code.UNKNOWN_TABLE, Code.INVALID_ARGUMENT, Code.NOT_FOUND)
 DOUBTED_DENIAL = b"by their word unknown table"
+# The faults that can put a server back to an earlier catalog.
+REWINDS = re.compile("old disk|restore|damage|etcd")
 
 
 @dataclass(frozen=True)
@@ -57,6 +60,41 @@ def _life(record: Record, version: Version) -> Span:
     return version.confirmed, max(version.confirmed, dropped_at(record, version), *shown)
 
 
+def _may_be_newest(history: History, obligations: Obligations, version: Version) -> list[Span]:
+    """When some server may know of no later version."""
+    later = [each for each in history.served(version.model) if each.number > version.number]
+    replaced = min((each.confirmed for each in later if each.lost >= version.lost), default=math.inf)
+    rewinds = [fault["time"] for fault, _ in obligations.faults if REWINDS.search(fault["kind"])]
+    return [
+        (version.begun - obligations.skew_s, obligations.until_all_is_well(replaced)[1]),
+        *(obligations.until_all_is_well(time - obligations.skew_s) for time in rewinds if time > replaced),
+    ]
+
+
+def _doubted_denials(history: History, obligations: Obligations, reader: ReaderRecord, asked: Mask) -> Mask:
+    """Those of the `asked` lookups that say so, and may have met a version that lacks one of their tables."""
+    reads = reader.reads
+    says_so = np.zeros(len(reads), np.bool_)
+    for index in np.flatnonzero(asked):
+        says_so[index] = DOUBTED_DENIAL in bytes(reader.detail(int(reads["detail"][index])))
+    denials = reads[says_so]
+    excused = np.zeros(len(denials), np.bool_)
+    for version in history.served(reader.model) if len(denials) else []:
+        lacking = [
+            request
+            for request in np.unique(denials["request"])
+            if any(table not in version.tables for table, _ in requests()[request])
+        ]
+        spans = _may_be_newest(history, obligations, version)
+        excused |= (
+            np.isin(denials["request"], lacking)
+            & (denials["wanted"] <= version.number)
+            & overlaps(spans, denials["start_ns"] / 1e9, denials["end_ns"] / 1e9)
+        )
+    says_so[says_so] = excused
+    return says_so
+
+
 def _answered(record: Record, history: History, obligations: Obligations, reader: ReaderRecord) -> Mask:
     """Servers in doubt may not deny a table or a model, so `unavailable` can be an answer too."""
     codes = reader.reads["code"]
@@ -64,10 +102,7 @@ def _answered(record: Record, history: History, obligations: Obligations, reader
     times = reader.reads["start_ns"] / 1e9, reader.reads["end_ns"] / 1e9
     may_doubt = (codes == Code.UNAVAILABLE) & ~obligations.all_is_well(*times)
     # What a snapshot's version lacks is no guess.
-    for index in np.flatnonzero(
-        may_doubt & ~reader.of_style(*EXACT_STYLES) & may_lack_a_table(reader, history)
-    ):
-        answered[index] = DOUBTED_DENIAL in bytes(reader.detail(int(reader.reads["detail"][index])))
+    answered |= _doubted_denials(history, obligations, reader, may_doubt & ~reader.of_style(*EXACT_STYLES))
     if reader.model == SIDE_MODEL:
         lives = [_life(record, each) for each in history.served(SIDE_MODEL)]
         answered |= may_doubt & ~inside(lives, *times) & ~reader.of_style(Style.CONNECT)

@@ -95,6 +95,8 @@ class Obligations:
         self._unconfirmed = [
             (end, min((time for time in answers if time >= end), default=math.inf)) for _, end in self.faults
         ]
+        times = np.array(answers)
+        self._well = times[self.all_is_well(times, times)]
 
     def _sound(self, name: str, first: dict[str, float], second: dict[str, float]) -> list[Span]:
         ends = [start for start, end in self._disturbed[name] if end >= first["start"]]
@@ -118,6 +120,11 @@ class Obligations:
         around = starts - SETTLE_S - self.skew_s, ends + self.skew_s
         healthy = inside(self._healthy, *around) & ~overlaps(self._unconfirmed, starts, ends)
         return healthy & self.calm(*around) & ~self.stalled(starts, ends)
+
+    def until_all_is_well(self, since: float) -> Span:
+        """By its end, every server and reader has heard of all that was confirmed before."""
+        later = self._well[self._well > since + SETTLE_S + self.skew_s]
+        return since, float(later.min(initial=math.inf))
 
     def owed(self, reader: ReaderRecord, starts: Times, ends: Times) -> Mask:
         starts, ends = starts - SETTLE_S - self.skew_s, ends + self.skew_s

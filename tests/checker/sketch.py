@@ -75,9 +75,9 @@ class Sketch:
         }
         self.log.add("listing", time=at, versions=[shown | fields])
 
-    def fault(self, start: float, end: float, *targets: str) -> None:
+    def fault(self, start: float, end: float, *targets: str, kind: str = "any") -> None:
         self._faults += 1
-        self.log.add("fault", time=start, id=self._faults, kind="any", targets=targets)
+        self.log.add("fault", time=start, id=self._faults, kind=kind, targets=targets)
         self.log.add("lifted", time=end, faults=[self._faults])
 
     def read(

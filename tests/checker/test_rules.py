@@ -190,6 +190,20 @@ def test_only_servers_in_doubt_may_decline_to_deny_a_table_that_the_newest_versi
     assert sketch.broken() == only("available", unlike is not None)
 
 
+@pytest.mark.parametrize(
+    ("dropped", "remade", "kind", "excused"),
+    [(3, 5, "kill", False), (3, 15, "kill", True), (3, 5, "old disk", True), (25, 27, "kill", False)],
+)
+def test_a_doubted_denial_must_come_from_a_version_that_may_still_be_served(
+    sketch: Sketch, dropped: float, remade: float, kind: str, excused: bool
+) -> None:
+    sketch.publish(2, at=dropped, changes=[Change(TABLE, "drop", (3, "int8"), 0)])
+    sketch.publish(3, at=remade)
+    sketch.fault(10, 30, NODE, kind=kind)
+    sketch.read(0, at=20, code=Code.UNAVAILABLE, message=b"cut off, and by their word unknown table")
+    assert sketch.broken() == only("available", not excused)
+
+
 def test_in_full_health_a_model_that_does_not_exist_must_be_denied(sketch: Sketch) -> None:
     sketch.read(0, 8, "side-auto", SIDE_MODEL, code=Code.UNAVAILABLE)
     assert sketch.broken() == {"available"}
