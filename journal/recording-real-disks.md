@@ -15,10 +15,10 @@ In the seventh, a new client got `not_found` for its model in the middle of a re
 
 The same tester's five finds all came from reading the code and aiming at it, and none from these runs.
 
+Three of its leads were bugs: [a slow disk](bugs/slow-disk-holds-up-deltas.md), [a false warning](bugs/restart-causes-false-warning-of-copies.md) and [a repair that keeps crashing](bugs/crashing-repair-keeps-its-seat.md).
+
 ## Leads that nobody has followed
 
 - When one zone drops large packets, publishing stopped for 19 s in two tries of seven. [The leader behind such a hole](bugs/leader-behind-mtu-hole-keeps-lead.md) may be only partly mended.
-- One replica with syncs of 10 s held a delta for 40 s, though a spare had the third copy. With `cb1553f8` it took 12 s, in one run each.
-- The warning of fewer than three copies can be false when a holder has just restarted.
 - A router with 256 MiB served 20 to 50% fewer large answers than at `50b1e735`, in one noisy run.
-- By reading: a late snapshot's sealed, unpublished copy may never be freed; a holder that keeps crashing may count as advancing; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.
+- By reading: a late snapshot's sealed, unpublished copy may never be freed; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.

@@ -13,8 +13,8 @@ It was the third loss of its kind, after [small nodes](roll-onto-small-nodes-los
 | Release nobody below two copies | Not built. A rollout would go down to one copy, and stand-ins that stall on the last source would pile up. |
 | **Note each process's duties when it is first heard** | Chosen. A new leader takes every holder for such a one, so nothing is stored. |
 
-**Later.** A model tester found that copies on dead disks counted towards all the copies, so a rollout wiped the three real ones. They no longer count there, nor in `fewest_copies`: `FailedDisks.TheirCopiesLetNoEmptiedHolderGo`.
+**Later.** Rollouts got past it [beside dead disks](roll-beside-dead-disks-loses-shard.md), and by one node [under deltas](deltas-end-emptied-holders-duty.md).
 
-**Cost.** A stand-in that refuses after its restart, or [after an election](election-pins-refused-parked-copy.md), is unready until another node has the third copy.
+**Cost.** A stand-in that refuses after its restart is unready until another node has the third copy. So was one [after an election](election-pins-refused-parked-copy.md).
 
 **Tests.** `Handover.ASeatedNodeThatReturnsWithNoRoom…`, `AnEmptiedDrainingNodeStays…` and `ARollbackKeepsAnEmptiedHolderOfItsTarget`.

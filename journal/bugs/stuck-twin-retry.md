@@ -1,12 +1,17 @@
-# Twin publishes both fail on overloaded nodes (open)
+# A publish failed while its one whole replica was sealing
 
-**Found by** the older check of this name, when it ran beside CI at a load above 100.
+**Found by** the older check of this name, when it ran beside CI at a load above 100. Two programs published 6 million rows with one key, and both got "shard 0 has 0 durable replicas".
 
-**How it showed.** Two programs publish 6 million rows with one key. The second finishes its upload 0.2 s after the first has begun to commit. Both then got "shard 0 has 0 durable replicas", and nothing was published.
-With 16 copies of the check at once, 4 of 8 failed on `50b1e735`, and 4 of 8 on `881f1c2f`. It passed 4 runs of 4 with less load. `cb1553f8` was not tried.
+**Cause.** The twin only doubled the load. A writer leaves behind a replica that lags for 10 s or falls silent, and may so end with one. The other two then fetch the sealed copy, and until there is one they report that they lack it.
+The leader took those reports for proof that nobody was making a second copy, and gave up after 10 s, in the middle of the seal.
+A lone publish fails the same way if two replicas are paused for 9 s of its upload, and the third's syncs take 7 s.
 
-**Cause.** Untraced. In one pair that succeeded, a replica asked its peers for the copy for 18 s, so it had lost the rows or had been left behind. The twin may have nothing to do with it: a lone publish was not tried at that load.
+**Fix.** While no holder has the candidate and one is sealing it, those that lack it count as on their way.
 
-**Wrong guess.** That the 0.2 s hide a race with nodes that have yet to hear of the commit. With no pause at all, and less load, ten runs of ten passed.
+**Cost.** A delta whose second replica will not get the rows fails 10 s after the first has sealed, and not 10 s after it began to.
 
-**Test.** `test_one_of_two_publishes_with_one_key_succeeds` is an expected failure, not strict. It passes on a quiet machine.
+**Wrong guess.** That the twin's 0.2 s hide a race with nodes that have yet to hear of the commit.
+
+**What is left.** If no replica takes any rows for 30 s, the upload fails, as documented. Seven such clusters on one core did that.
+
+**Test.** `SecondCopy.ReplicasThatMissedTheRowsAwaitTheSealOfTheOneThatHasThem`. It replaces an expected failure that needed an overloaded machine.

@@ -130,8 +130,6 @@ void DurabilityWatch::UnlistFailedStandIns(Term& term, DraftRecord& draft, uint3
     const CopyReport* copy = term.fleet.FindCopy(name, draft.candidate->manifest.identity, shard);
     if (copy == nullptr || copy->state == CopyState::kHeld || Lists(term.catalog.replicas[shard], name))
       return false;
-    // Its duty for the source passes on, and ends as that would.
-    if (Restores(draft.kind) && term.headway.StartedAsHolder(name, shard, term.fleet)) return false;
     if (IsRefusal(copy->error)) {
       term.headway.NoteRefusal(name, shard);
     } else if (HasStalled(term, draft, name, shard) && !WorksUncounted(copy)) {
@@ -154,6 +152,8 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
   std::vector<std::string> held;
   std::vector<std::string> under_way;
   std::vector<std::string> possible;
+  std::vector<std::string> lacking;
+  bool is_being_sealed = false;
   for (const std::string& name : candidate.holders[shard]) {
     if (!term.fleet.IsExpected(name)) continue;
     const CopyReport* copy = term.fleet.FindCopy(name, candidate.manifest.identity, shard);
@@ -171,9 +171,12 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     const bool sick = HasSickDisk(term, name);
     if (sick && own) tally.error = term.fleet.LiveReport(name)->disk_failure.Within(name);
     if (own) tally.awaited.push_back(name);
+    is_being_sealed |= !sick && copy != nullptr && state == CopyState::kWorking;
     if (!sick && (state == CopyState::kWorking || MayAwaitBase(term, draft, name, shard))) {
       possible.push_back(name);
       if (copy != nullptr) under_way.push_back(name);
+    } else if (!sick && state == CopyState::kLacking) {
+      lacking.push_back(name);
     }
     if (sick && !own) continue;
     if (HasStalled(term, draft, name, shard)) {
@@ -188,6 +191,10 @@ Result<DurabilityWatch::Tally> DurabilityWatch::CountCopies(const Term& term, co
     if (sick) continue;
     ++tally.advancing;
     tally.has_outrun_replica |= own && copy != nullptr && copy->is_outrun;
+  }
+  // Those that missed the rows can fetch nothing until the first has sealed them.
+  if (held.empty() && is_being_sealed) {
+    for (auto* names : {&under_way, &possible}) names->insert(names->end(), lacking.begin(), lacking.end());
   }
   tally.held = static_cast<uint32_t>(held.size());
   tally.durable = CountTowardsQuorum(term, draft, shard, held);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -37,6 +35,14 @@ struct Cluster : TestCluster {
     AddSlowSpare("after-s0r0");
     AddSlowSpare("after-s0r1");
     DrainAndUndrain({"s0r0", "s0r1"});
+  }
+
+  void DrainAll() {
+    for (const char* name : {"x", "y", "z"}) AddNode(name);
+    Run(1s);
+    for (const char* name : {"s0r0", "s0r1", "s0r2"})
+      EXPECT_TRUE(Call<Empty>(kChangeNode, ChangeNode{name}).ok());
+    Run(6s);
   }
 
   DraftRef CommitFor(const BeginDraft& request, Duration time) {
@@ -358,6 +364,17 @@ TEST(Durability, APublisherHearsOfTwoCopiesAndTheThirdIsMadeOnceANodeCanTakeIt) 
   EXPECT_FALSE(cluster.Holds("spare", 2, 0)) << "the silent replica has that";
 }
 
+TEST(Durability, AHolderThatRestartsBeforeThePublisherHearsCausesNoWarning) {
+  Cluster cluster;
+  const DraftRef draft = cluster.CommitFor(Cluster::Delta(), 0s);
+  cluster.RunUntil([&] { return cluster.Retained().back() == 3; });
+  cluster.Restart("s0r2");
+  cluster.nodes["s0r2"].copies.clear();  // until it has loaded them
+  cluster.nodes["s0r2"].stalled = true;
+  ASSERT_THAT(cluster.Commit(draft), IsVersion(3));
+  EXPECT_EQ(cluster.Call<DraftStatus>(kGetDraft, draft)->warning, "");
+}
+
 TEST(Durability, AStandInThatRefusesIsNoHolderOfTheVersion) {
   Cluster cluster;
   cluster.AddNode("full").refusal = {Code::kNoSpace, "short of memory"};
@@ -382,11 +399,7 @@ TEST(Handover, ADrainingNodeThatHasYetToReportAVersionHoldsTheNextToo) {
 TEST(Handover, TheHoldersOfADraftsRowsGetItsBase) {
   Cluster cluster;
   const DraftRef draft = *cluster.Write(Cluster::Replace("slow"));
-  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
-  cluster.Run(1s);
-  for (const char* name : {"s0r0", "s0r1", "s0r2"})
-    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{name}).ok());
-  cluster.Run(6s);
+  cluster.DrainAll();
   ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
   ASSERT_THAT(cluster.Saved().Current()->holders[0], testing::SizeIs(3));
   cluster.RunUntilProposed(draft);
@@ -398,11 +411,7 @@ TEST(Handover, TheHoldersOfADraftsRowsGetItsBase) {
 TEST(Handover, ADraftWaitsWhileTheHoldersOfItsRowsFetchItsBase) {
   Cluster cluster;
   const DraftRef draft = *cluster.Write(Cluster::Replace("slow"));
-  for (const char* name : {"x", "y", "z"}) cluster.AddNode(name);
-  cluster.Run(1s);
-  for (const char* name : {"s0r0", "s0r1", "s0r2"})
-    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{name}).ok());
-  cluster.Run(6s);
+  cluster.DrainAll();
   ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
   for (auto& [name, node] : cluster.nodes) node.stalled = node.advances = true;
   cluster.Send(kCommitDraft, CommitDraft{draft});
@@ -460,6 +469,34 @@ TEST(Durability, ARepairThatKeepsKillingItsNodeHasStalled) {
   EXPECT_THAT(cluster.Retained(), Contains(3));
 }
 
+// It is silent for a while after each crash.
+void CrashInRepair(Cluster& cluster, int times) {
+  for (int crash = 0; crash < times; ++crash) {
+    cluster.Run(8s);
+    cluster.nodes["s0r2"].running = false;
+    cluster.Run(3s);
+    cluster.Restart("s0r2");
+  }
+  cluster.Run(1s);
+}
+
+TEST(Durability, SoHasOneThatIsSlowToRestartAndItLosesItsSeat) {
+  Cluster cluster;
+  cluster.AddSlowSpare("s0r2").advances = true;
+  cluster.AddNode("spare");
+  CrashInRepair(cluster, 8);
+  EXPECT_THAT(cluster.Saved().replicas[0], Contains("spare"));
+}
+
+TEST(Durability, ARepairThatOutlastsItsCrashesIsAwaitedAgain) {
+  Cluster cluster;
+  cluster.AddSlowSpare("s0r2").advances = true;
+  CrashInRepair(cluster, 3);
+  cluster.Run(20s);
+  cluster.CommitFor(Cluster::Delta(), 1min);
+  EXPECT_EQ(cluster.Retained().back(), 2);
+}
+
 void FailDisk(FakeNode& node, Duration time) {
   node.refusal = {Code::kIoError, "input/output error"};
   node.disk_failing_for = time;
@@ -509,37 +546,50 @@ TEST(FailedDisks, ALeaderWithoutProofHasTheirCopiesMadeToo) {
   EXPECT_TRUE(cluster.Holds("spare", 2, 0));
 }
 
+// A replica of shard 0 has failed, and with no spare a replica of shard 1 has been told to park the copy.
+struct ParkedCopy : TestCluster {
+  explicit ParkedCopy(const std::function<void(TestCluster&)>& fail = KillReplica) : TestCluster(2) {
+    EXPECT_THAT(Publish(Replace("one")), IsVersion(1));
+    fail(*this);
+    Run(70s);
+    stand_in = Saved().Current()->holders[0].back();
+    EXPECT_TRUE(stand_in.starts_with("s1"));
+  }
+
+  static void KillReplica(TestCluster& cluster) { cluster.nodes["s0r2"].running = false; }
+
+  void RunOutOfRoom() { nodes[stand_in].short_of_memory_for[Saved().Current()->manifest.identity] = 1s; }
+
+  // Nor has any other node room for the copy.
+  void ReturnWithNoRoom() {
+    for (const char* name : {"s1r0", "s1r1", "s1r2"}) nodes[name].free_disk_bytes = 1;
+    Restart(stand_in);
+    RunOutOfRoom();
+  }
+
+  bool KeepsStandIn() { return Lists(Saved().Current()->holders[0], stand_in); }
+
+  std::string stand_in;
+};
+
 TEST(FailedDisks, TheirCopiesLetNoEmptiedHolderGo) {
-  TestCluster cluster(2);
-  ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
-  FailDisk(cluster.nodes["s0r0"], 1h);
+  ParkedCopy cluster([](TestCluster& failing) { FailDisk(failing.nodes["s0r0"], 1h); });
+  cluster.ReturnWithNoRoom();
   cluster.Run(10s);
-  const VersionRecord version = *cluster.Saved().Current();
-  const std::string stand_in = version.holders[0].back();
-  for (const char* name : {"s1r0", "s1r1", "s1r2"}) cluster.nodes[name].free_disk_bytes = 1;
-  cluster.Restart(stand_in);
-  cluster.nodes[stand_in].short_of_memory_for[version.manifest.identity] = 1s;
-  cluster.Run(10s);
-  EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains(stand_in));
+  EXPECT_TRUE(cluster.KeepsStandIn());
   EXPECT_EQ(cluster.GetStatus().versions.back().fewest_copies, 2);
 }
 
-// Open: journal/bugs/election-pins-refused-parked-copy.md.
-TEST(Handover, KnownGapANewLeaderReleasesAStandInThatNeverHadItsCopy) {
-  TestCluster cluster(2);
-  ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
-  for (auto& [name, node] : cluster.nodes) node.stalled = node.advances = true;
-  cluster.nodes["s0r2"].running = false;
-  cluster.Run(70s);
-  const VersionRecord version = *cluster.Saved().Current();
-  const std::string stand_in = version.holders[0].back();
-  ASSERT_TRUE(stand_in.starts_with("s1"));
+TEST(Handover, ANewLeaderReleasesAStandInThatNeverHadItsCopy) {
+  ParkedCopy cluster([](TestCluster& failing) {
+    for (auto& [name, node] : failing.nodes) node.stalled = node.advances = true;
+    ParkedCopy::KillReplica(failing);
+  });
   cluster.Elect();
   cluster.Run(5s);
-  cluster.nodes[stand_in].short_of_memory_for[version.manifest.identity] = 1s;
+  cluster.RunOutOfRoom();
   cluster.Run(10s);
-  const bool is_released = !Lists(cluster.Saved().Current()->holders[0], stand_in);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_released), "is_released");
+  EXPECT_FALSE(cluster.KeepsStandIn());
 }
 
 TEST(FailedDisks, NoOtherCopyIsReleasedOnTheWordOfOne) {
@@ -559,48 +609,50 @@ TEST(Handover, AnEmptiedDrainingNodeStaysAHolderWhileItsSuccessorFills) {
   struct Case {
     std::vector<std::string> silent;
     std::vector<std::string> lacking;
+    bool restarts = false;
   };
-  for (const auto& [silent, lacking] :
-       {Case{{}, {"s0r0"}}, Case{{"spare"}, {"s0r0"}}, Case{{"s0r2"}, {"s0r0", "s0r1", "spare"}}}) {
+  std::vector<Case> cases;
+  for (const bool restarts : {false, true}) {
+    cases.insert(cases.end(), {{{}, {"old"}, restarts},
+                               {{"spare"}, {"old"}, restarts},
+                               {{"s0r2"}, {"old", "s0r1", "spare"}, restarts}});
+  }
+  for (const auto& [silent, lacking, restarts] : cases) {
     Cluster cluster;
+    cluster.AddNode("old");  // Its process starts with no duty.
+    cluster.DrainAndUndrain({"s0r0"});
+    cluster.Run(10s);
+    cluster.nodes["s0r0"].running = false;
     FakeNode& successor = cluster.AddSlowSpare("spare");
     successor.advances = true;
-    cluster.Run(1s);
-    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"s0r0"}).ok());
-    cluster.Restart("s0r0");
+    cluster.Run(5s);
+    ASSERT_TRUE(cluster.Call<Empty>(kChangeNode, ChangeNode{"old"}).ok());
     cluster.Run(5s);
     for (const std::string& name : silent) cluster.nodes[name].running = false;
     cluster.Run(5s);
     for (const std::string& name : lacking)
       cluster.nodes[name].lost = {cluster.Saved().Current()->manifest.identity};
+    if (restarts) cluster.Restart("old");
     cluster.Run(10s);
-    EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r0"));
+    EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("old"));
     for (const std::string& name : silent) cluster.Restart(name);
     for (const char* name : {"s0r1", "spare"}) cluster.nodes[name].lost.clear();
     successor.stalled = false;
     cluster.Run(10s);
-    EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("s0r0")));
+    EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains("old")));
   }
 }
 
 TEST(Handover, ASeatedNodeThatReturnsWithNoRoomForItsParkedCopyStaysAHolderUntilThatIsMadeUp) {
   for (const bool elects : {false, true}) {
-    TestCluster cluster(2);
-    ASSERT_THAT(cluster.Publish(Cluster::Replace("one")), IsVersion(1));
-    cluster.nodes["s0r2"].running = false;
-    cluster.Run(70s);
-    const VersionRecord version = *cluster.Saved().Current();
-    const std::string stand_in = version.holders[0].back();
-    ASSERT_TRUE(stand_in.starts_with("s1"));
-    for (const char* name : {"s1r0", "s1r1", "s1r2"}) cluster.nodes[name].free_disk_bytes = 1;
-    cluster.Restart(stand_in);
-    cluster.nodes[stand_in].short_of_memory_for[version.manifest.identity] = 1s;
+    ParkedCopy cluster;
+    cluster.ReturnWithNoRoom();
     if (elects) cluster.Elect();
     cluster.Run(10s);
-    EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains(stand_in));
+    EXPECT_TRUE(cluster.KeepsStandIn());
     cluster.AddNode("spare");
     cluster.Run(70s);
-    EXPECT_THAT(cluster.Saved().Current()->holders[0], Not(Contains(stand_in)));
+    EXPECT_FALSE(cluster.KeepsStandIn());
   }
 }
 
@@ -609,12 +661,31 @@ TEST(Handover, ARollbackKeepsAnEmptiedHolderOfItsTarget) {
   cluster.AddSlowSpare("spare").advances = true;
   cluster.DrainAndUndrain({"s0r0"});
   cluster.Restart("s0r0");
-  cluster.nodes["s0r0"].copies.clear();
+  const Catalog saved = cluster.Saved();
+  for (const VersionRecord& version : saved.versions)
+    cluster.nodes["s0r0"].short_of_memory_for[version.manifest.identity] = 1s;
   cluster.nodes["s0r0"].refusal = {Code::kNoSpace, "short of memory"};
   cluster.Run(5s);
   ASSERT_THAT(cluster.Publish(Cluster::Rollback("back", 1)), IsVersion(3));
   cluster.Run(5s);
   EXPECT_THAT(cluster.Saved().Current()->holders[0], Contains("s0r0"));
+}
+
+TEST(Handover, AnEmptiedHoldersDutyOutlastsDeltasUntilTheCopyIsMadeUp) {
+  ParkedCopy cluster;
+  cluster.ReturnWithNoRoom();
+  cluster.nodes[cluster.stand_in].refusal = {Code::kNoSpace, "short of memory"};
+  BeginDraft delta = {.tables = {{.name = "a", .change = ChangeKind::kPatch}}};
+  for (uint64_t number = 2; number < 6; ++number) {
+    delta.key = Cat("delta", number);
+    ASSERT_THAT(cluster.Publish(delta), IsVersion(number));
+    cluster.nodes[cluster.stand_in].short_of_memory_for[cluster.Saved().Current()->manifest.identity] = 1s;
+    cluster.Run(15s);
+    ASSERT_TRUE(cluster.KeepsStandIn()) << number;
+  }
+  cluster.AddNode("spare");
+  cluster.Run(70s);
+  EXPECT_FALSE(cluster.KeepsStandIn());
 }
 
 TEST(Handover, StandInsThatStallDoNotPileUp) {
@@ -655,6 +726,28 @@ TEST(SecondCopy, ADeltaOrARollbackWaitsForARepairThatAdvances) {
     cluster.repairer.lost.clear();
     cluster.repairer.stalled = false;
     EXPECT_THAT(cluster.Commit(draft), IsVersion(3));
+  }
+}
+
+TEST(SecondCopy, ReplicasThatMissedTheRowsAwaitTheSealOfTheOneThatHasThem) {
+  for (const bool seals : {true, false}) {
+    Cluster cluster;
+    for (auto& [name, node] : cluster.nodes) node.stalled = true;
+    const DraftRef draft = cluster.CommitFor(Cluster::Replace("large"), 1s);
+    const Uid candidate = cluster.Saved().FindDraft(draft.id)->candidate->manifest.identity;
+    for (const char* name : {"s0r1", "s0r2"}) cluster.nodes[name].lost = {candidate};
+    cluster.Run(1min);
+    ASSERT_THAT(cluster.Saved().drafts, testing::SizeIs(1));
+    cluster.nodes["s0r0"].stalled = false;
+    if (!seals) cluster.nodes["s0r0"].lost = {candidate};
+    cluster.Run(3s);
+    for (const char* name : {"s0r1", "s0r2"}) {
+      if (seals) cluster.nodes[name].lost.clear();
+      cluster.nodes[name].stalled = false;
+    }
+    cluster.Run(10s);
+    EXPECT_THAT(cluster.Saved().drafts, testing::IsEmpty());
+    EXPECT_EQ(cluster.Retained().back(), seals ? 3 : 2);
   }
 }
 

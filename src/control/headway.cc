@@ -10,7 +10,8 @@ constexpr Duration kLongestReviewGap = 1s;
 constexpr Duration kRetryAfter = 1min;
 // A stall may have been the fault of the network, or of the sources.
 constexpr Duration kForgiveStallAfter = 15min;
-// A repair that keeps killing its node makes progress for ever.
+// A repair that keeps killing its node makes progress for ever. After so many restarts it counts as stalled,
+// until a process has lasted twice as long as any before.
 constexpr uint32_t kMostRestarts = 2;
 
 }  // namespace
@@ -38,10 +39,26 @@ void Headway::NoteStarts(const Catalog& catalog, const Fleet& fleet) {
   }
 }
 
-bool Headway::StartedAsHolder(const std::string& name, uint32_t shard, const Fleet& fleet) const {
+bool Headway::MayBeEmptied(const std::string& name, const CopyReport& copy, const Fleet& fleet) const {
+  if (copy.origin != DutyOrigin::kUnknown) return copy.origin == DutyOrigin::kLost;
   const auto start = starts_.find(name);
   return start == starts_.end() || start->second.incarnation != fleet.nodes().at(name).incarnation ||
-         start->second.shards.contains(shard);
+         start->second.shards.contains(copy.shard);
+}
+
+void Headway::Continue(const Repair& last, Duration elapsed, Repair& repair) {
+  if (last.incarnation != repair.incarnation) {
+    repair.restarts = last.restarts + 1;
+    repair.longest_try = std::max(last.longest_try, last.lasted);
+  } else if (repair.lasted = last.lasted + elapsed; repair.lasted <= 2 * last.longest_try) {
+    repair.restarts = last.restarts;
+    repair.longest_try = last.longest_try;
+  }
+  if (repair.restarts > kMostRestarts) {
+    repair.stalled_for = std::max(last.stalled_for, kLongestStall) + elapsed;
+  } else if (last.incarnation == repair.incarnation && last.progress == repair.progress) {
+    repair.stalled_for = last.stalled_for + elapsed;
+  }
 }
 
 void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
@@ -71,15 +88,14 @@ void Headway::Review(const Catalog& catalog, const Fleet& fleet) {
     if (draft.candidate) add(*draft.candidate);
   }
   for (auto& [key, repair] : repairs) {
-    const auto last = repairs_.find(key);
-    if (last == repairs_.end()) continue;
-    const bool restarted = last->second.incarnation != repair.incarnation;
-    repair.restarts = last->second.restarts + (restarted ? 1 : 0);
-    if (repair.restarts > kMostRestarts) {
-      repair.stalled_for = std::max(last->second.stalled_for, kLongestStall) + elapsed;
-    } else if (!restarted && last->second.progress == repair.progress) {
-      repair.stalled_for = last->second.stalled_for + elapsed;
-    }
+    if (const auto last = repairs_.find(key); last != repairs_.end()) Continue(last->second, elapsed, repair);
+  }
+  // A node may be silent between a crash and its restart. That is no stall, but the crash still counts.
+  for (auto& [key, last] : repairs_) {
+    const std::string& name = key.first.first;
+    if (!fleet.nodes().contains(name) || fleet.IsExpected(name)) continue;
+    if (last.restarts <= kMostRestarts) last.stalled_for = {};
+    repairs.emplace(key, last);
   }
   repairs_ = std::move(repairs);
 

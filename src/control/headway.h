@@ -37,9 +37,9 @@ class Headway {
   bool HadSetback(const std::string& name) const { return setbacks_.contains(name); }
   bool HadSetbackLately(const std::string& name) const;
 
-  // Whether the node was a holder of the shard when this leader first heard its present process. Then its
-  // disk may have had a copy until that process started.
-  bool StartedAsHolder(const std::string& name, uint32_t shard, const Fleet& fleet) const;
+  // Whether a node that reports that it lacks a copy may have had the shard until it was emptied. If it
+  // cannot tell, that depends on whether it was a holder when this leader first heard its present process.
+  bool MayBeEmptied(const std::string& name, const CopyReport& copy, const Fleet& fleet) const;
 
   // A node had no room to park the shard.
   void NoteRefusal(const std::string& name, uint32_t shard) { refusals_[{name, shard}] = reviewed_at_; }
@@ -55,6 +55,8 @@ class Headway {
     std::optional<uint64_t> progress;
     Duration stalled_for{};
     uint32_t restarts = 0;
+    Duration lasted{};       // under the present process
+    Duration longest_try{};  // under any that came before
   };
   struct Setback {
     Uid incarnation;
@@ -67,6 +69,7 @@ class Headway {
     std::set<uint32_t> shards;
   };
 
+  static void Continue(const Repair& last, Duration elapsed, Repair& repair);
   void NoteStarts(const Catalog& catalog, const Fleet& fleet);
 
   Time reviewed_at_;

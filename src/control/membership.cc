@@ -1,6 +1,7 @@
 #include "control/membership.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -168,6 +169,34 @@ bool MayHaveSource(const Term& term, const VersionRecord& version, uint32_t shar
   });
 }
 
+bool IsShortOfCopies(const Term& term, const VersionRecord& version, uint32_t shard) {
+  const auto has_it = [&](const std::string& name) {
+    return HoldsOnDisk(term, name, version.manifest.identity, shard);
+  };
+  return CountNodes(version.holders[shard], has_it) < term.catalog.replica_count &&
+         MayHaveSource(term, version, shard);
+}
+
+// A draft leaves out an emptied holder that cannot make its copy, and that duty must not end with the older
+// version. `unmet` has such holders of the model's older versions, and gains this one's.
+void PassOnUnmetDuties(const Term& term, VersionRecord& version,
+                       std::set<std::pair<uint32_t, std::string>>& unmet) {
+  for (const auto& [shard, name] : unmet) {
+    if (shard < version.holders.size() && IsShortOfCopies(term, version, shard))
+      AddHolder(version, shard, name);
+  }
+  for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
+    for (const std::string& name : version.holders[shard]) {
+      if (Lists(term.catalog.replicas[shard], name)) continue;
+      const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
+      if (copy != nullptr && copy->state != CopyState::kHeld && !HasOrIsGetting(term, name, version, shard) &&
+          term.headway.MayBeEmptied(name, *copy, term.fleet) && IsShortOfCopies(term, version, shard)) {
+        unmet.emplace(shard, name);
+      }
+    }
+  }
+}
+
 void ReleaseExtraHolders(Term& term, VersionRecord& version) {
   for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
     const std::vector<std::string>& replicas = term.catalog.replicas[shard];
@@ -175,11 +204,7 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
     if (holders == replicas) continue;
     const bool is_replicated =
         ReplicasHold(term, version.manifest.identity, shard) && !HasJustMoved(term, shard);
-    const auto has_it = [&](const std::string& name) {
-      return HoldsOnDisk(term, name, version.manifest.identity, shard);
-    };
-    const bool is_short =
-        CountNodes(holders, has_it) < term.catalog.replica_count && MayHaveSource(term, version, shard);
+    const bool is_short = IsShortOfCopies(term, version, shard);
     std::erase_if(holders, [&](const std::string& name) {
       if (Lists(replicas, name) || NeededByDraft(term.catalog, name, shard)) return false;
       const CopyReport* copy = term.fleet.FindCopy(name, version.manifest.identity, shard);
@@ -195,7 +220,7 @@ void ReleaseExtraHolders(Term& term, VersionRecord& version) {
       if (stalled) term.headway.NoteSetback(name, term.fleet);
       // A rollout must not get past a node that it has emptied, and only a duty keeps that unready.
       const bool gives_up = (leaves_nothing || refused || stalled) &&
-                            !(is_short && term.headway.StartedAsHolder(name, shard, term.fleet));
+                            !(is_short && term.headway.MayBeEmptied(name, *copy, term.fleet));
       if (!is_replicated && !gives_up) return false;
       term.Log(name, " may drop shard ", shard, " of version ", version.manifest.number);
       version.released[shard].push_back(name);
@@ -384,8 +409,10 @@ void MaintainHolders(Term& term) {
   for (DraftRecord& draft : term.catalog.drafts) {
     if (draft.candidate) ListReplicasFirst(term.catalog, *draft.candidate);
   }
+  std::map<std::string_view, std::set<std::pair<uint32_t, std::string>>> unmet_by_model;
   for (VersionRecord& version : term.catalog.versions) {
     ListReplicasFirst(term.catalog, version);
+    PassOnUnmetDuties(term, version, unmet_by_model[version.manifest.model]);
     ReleaseExtraHolders(term, version);
   }
   for (auto& member : term.catalog.members) {

@@ -457,6 +457,8 @@ void Publication::Publish(DraftRecord& draft) {
   version.published_unix_s = term_.unix_s;
   const uint64_t number = version.manifest.number;
   catalog.stamp.published = number;
+  std::erase_if(fully_copied_, [&](uint64_t each) { return catalog.FindVersion(each) == nullptr; });
+  if (DescribeMissingCopies(term_, number).empty()) fully_copied_.insert(number);
   if (draft.kind == DraftKind::kRebalance) SetShardCount(catalog, draft.model, draft.plan.shards);
   if (!draft.hold) RememberServed(catalog, draft.model);
   RememberPublished(catalog, draft, number);

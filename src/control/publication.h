@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -98,6 +99,7 @@ class Publication {
   uint64_t long_decided_ = 0;               // numbers up to this are no longer in there
   std::map<uint64_t, Time> current_since_;  // of the versions that are not overdue yet
   uint64_t overdue_ = 0;
+  std::set<uint64_t> fully_copied_;  // the retained versions that this leader published with all their copies
   LeaseTerms terms_;
   Time older_terms_end_;
   CacheWarming warming_;

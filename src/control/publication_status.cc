@@ -152,7 +152,7 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.phase = aborted ? DraftPhase::kAborted : DraftPhase::kPublished;
   status.number = outcome.number;
   status.error = outcome.error;
-  status.warning = DescribeMissingCopies(term_, outcome.number);
+  if (!fully_copied_.contains(outcome.number)) status.warning = DescribeMissingCopies(term_, outcome.number);
   if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
   if (auto detail = AwaitRequirement(outcome.number)) {
     status.phase = DraftPhase::kWarming;

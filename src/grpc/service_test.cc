@@ -117,6 +117,16 @@ class GrpcServiceTest : public testing::Test {
     peer_started_at_ = Now();
     caller.CatchUp();  // so that the next call comes in a later turn
   }
+  void ExpectConnectionStaysAfterPeerStarts(Duration settling, const std::string& lookup) {
+    Start({.redial = {.within = 2ns, .settling = settling, .longest_pause = 1h}});
+    TestCaller caller(address());
+    StartPeerAfter(caller);
+    const int32_t id = caller.Start(kLookup, lookup);
+    Next().Answer(1);
+    EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
+    caller.CatchUp();
+    EXPECT_THAT(caller.go_aways, ElementsAre());
+  }
   void Stop() { service_.reset(); }
   LocalIdentity& identity() const { return security_.identity(); }
   // The service's thread stands still in its next lookup, until the lock goes.
@@ -441,25 +451,11 @@ TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionTakesCallsAgainIfALookupIsS
 }
 
 TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionStaysWhileItsVersionIsNew) {
-  Start({.redial = {.within = 2ns, .settling = 1h, .longest_pause = 1h}});
-  TestCaller caller(address());
-  StartPeerAfter(caller);
-  const int32_t id = caller.Start(kLookup, LookupOf(1));
-  Next().Answer(1);
-  EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
-  caller.CatchUp();
-  EXPECT_THAT(caller.go_aways, ElementsAre());
+  ExpectConnectionStaysAfterPeerStarts(/*settling=*/1h, LookupOf(1));
 }
 
 TEST_F(GrpcServiceTest, AfterARouterStartsAConnectionStaysIfItAloneKnowsWhichClusterItsCallerMeans) {
-  Start({.redial = {.within = 2ns, .settling = 0s, .longest_pause = 1h}});
-  TestCaller caller(address());
-  StartPeerAfter(caller);
-  const int32_t id = caller.Start(kLookup, LookupOf(1, /*min_version=*/1));
-  Next().Answer(1);
-  EXPECT_EQ(VersionOf(caller.Await(id)), 1U);
-  caller.CatchUp();
-  EXPECT_THAT(caller.go_aways, ElementsAre());
+  ExpectConnectionStaysAfterPeerStarts(/*settling=*/0s, LookupOf(1, /*min_version=*/1));
 }
 
 TEST_F(GrpcServiceTest, AConnectionStaysIfNoRouterHasStartedSinceItBegan) {

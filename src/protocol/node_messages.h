@@ -62,6 +62,13 @@ enum class CopyState : uint8_t {
   kFailed = 3,
 };
 
+// Why a node lacks copies of a shard.
+enum class DutyOrigin : uint8_t {
+  kUnknown = 0,  // It has lacked some ever since its process started, or cannot tell yet.
+  kNew = 1,      // It has been given duties since it last had all of its copies, or had none to hold.
+  kLost = 2,     // This process held one that it now lacks.
+};
+
 // One for each shard of each version and candidate that lists the node as a holder, and for any other copy
 // of a published version that the node has and may not delete.
 struct CopyReport {
@@ -80,8 +87,9 @@ struct CopyReport {
   std::optional<uint64_t> progress;
   // A transfer ended when its version was no longer current, and the node has not caught up since.
   bool is_outrun = false;
+  DutyOrigin origin = DutyOrigin::kUnknown;  // of a copy that is not held
   SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for, is_disk_failure, progress,
-               is_outrun)
+               is_outrun, origin)
 };
 
 // One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it

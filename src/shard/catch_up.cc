@@ -28,6 +28,7 @@ void CatchUp::OnReturned() {
 
 void CatchUp::Review() {
   if (!has_returned_) return;
+  origins_.Review(catalogs_.known(), copies_.Reports());
   const std::vector<Gap> gaps = FindGaps();
   std::erase_if(peers_without_, [&](const auto& entry) {
     return std::ranges::none_of(gaps, [&](const Gap& gap) { return gap.question() == entry.first; });

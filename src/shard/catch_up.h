@@ -9,6 +9,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/duty_origins.h"
 #include "shard/copy_keeper.h"
 
 namespace sheaf {
@@ -30,6 +31,7 @@ class CatchUp {
 
   // kUnavailable with what it still lacks.
   const Status& verdict() const { return verdict_; }
+  const DutyOrigins& origins() const { return origins_; }
 
  private:
   // One shard of a draft that was open when the node returned.
@@ -64,6 +66,7 @@ class CatchUp {
   DraftIntake& intake_;
 
   bool has_returned_ = false;
+  DutyOrigins origins_;
   Status verdict_{Code::kUnavailable, "it is starting"};
   std::map<Question, std::set<std::string>> peers_without_;      // for each copy that it lacks
   std::map<DraftKey, OldDraft> old_drafts_;                      // until it has regained their rows

@@ -59,4 +59,9 @@ void DiskWatch::Describe(Heartbeat& heartbeat) const {
         Cat("its disk is slow: a read or write took over ", Seconds(kSlowAfter), " s"));
 }
 
+void DiskWatch::Describe(std::vector<CopyReport>& copies) const {
+  if (context_.host.Now() >= slow_until_) return;
+  for (CopyReport& copy : copies) copy.is_outrun = false;
+}
+
 }  // namespace sheaf

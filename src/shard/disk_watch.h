@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "protocol/node_messages.h"
 #include "shard/guarded_disk.h"
@@ -16,6 +17,8 @@ class DiskWatch {
   // Call it about twice a second. `refusal` is the disk's failure to take a copy that is still wanted, or ok.
   void Tick(const Status& refusal);
   void Describe(Heartbeat& heartbeat) const;
+  // A slow disk would fall behind again after any pause in the deltas, so it asks for none.
+  void Describe(std::vector<CopyReport>& copies) const;
 
   // How the last try to write a new file and read it back ended.
   const Status& last_probe() const { return last_probe_; }

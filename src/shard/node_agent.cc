@@ -431,6 +431,8 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
     return;
   }
   heartbeat.copies = holdings_->copies.Reports();
+  holdings_->catch_up.origins().Describe(heartbeat.copies);
+  disk_watch_.Describe(heartbeat.copies);
   // No version may be confirmed on the word of a disk that does not give back what it takes.
   for (CopyReport& copy : heartbeat.copies) {
     if (disk_watch_.last_probe().code() == Code::kIoError && copy.state == CopyState::kHeld &&

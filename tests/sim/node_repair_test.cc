@@ -63,6 +63,18 @@ TEST_F(NodeRepairTest, CountsProgressOnlyWhileRowsArriveAndSaysWhenItIsOutrun) {
   EXPECT_TRUE(report_.copies.at(0).is_outrun);
 }
 
+TEST_F(NodeRepairTest, TellsADutyThatIsNewFromOneThatItHadAtItsStart) {
+  Publish(ChangeKind::kReplace, CountingRows(2000, 0));
+  WipeAndStart(0);
+  simulator_.RunFor(10s);
+  EXPECT_EQ(report_.copies.at(0).state, CopyState::kWorking);
+  EXPECT_EQ(report_.copies.at(0).origin, DutyOrigin::kUnknown);
+  simulator_.RunFor(2 * kAmpleTime);
+  PublishPast(CountingRows(2000, 5));
+  simulator_.RunFor(2s);
+  EXPECT_EQ(report_.copies.at(0).origin, DutyOrigin::kNew);
+}
+
 TEST_F(NodeRepairTest, ARepairThatOnlyEverStartsAgainCountsNoProgressUntilItGetsFurther) {
   Publish(ChangeKind::kReplace, CountingRows(10'000, 0));
   WipeAndStart(0);

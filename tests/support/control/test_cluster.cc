@@ -27,6 +27,7 @@ void TestCluster::Restart(const std::string& name) {
   node.incarnation = Uid::New(random_);
   node.session = 0;
   node.catching_up = true;
+  node.origins = {};
   node.waiting = false;
 }
 
@@ -261,6 +262,8 @@ void TestCluster::StepNode(FakeNode& node) {
     copy.progress = advances ? now.time_since_epoch() / 1s : node.copies_made;
     copy.is_outrun = node.is_outrun;
   }
+  if (!node.catching_up && node.counts_progress) node.origins.Review(node.known, report.copies);
+  node.origins.Describe(report.copies);
   const Bytes previous = std::exchange(node.last_report, Encode(report));
   if (!node.waiting || AsText(previous) != AsText(node.last_report)) SendHeartbeat(node, std::move(report));
 }

@@ -14,6 +14,7 @@
 #include "control/catalog_store.h"
 #include "control/leader.h"
 #include "etcd/fake_kv_store.h"
+#include "protocol/duty_origins.h"
 
 namespace sheaf {
 
@@ -55,6 +56,7 @@ struct FakeNode {
   Catalog witnessed;
   std::set<std::pair<Uid, uint32_t>> copies;
   int64_t copies_made = 0;
+  DutyOrigins origins;
 
   Uid incarnation;
   uint64_t sequence = 0;
