@@ -1,9 +1,12 @@
 #include "shard/restored_folder.h"
 
+#include <algorithm>
+
 #include "shard/catalog_files.h"
 #include "shard/disk_traces.h"
 #include "shard/folder_mark.h"
 #include "shard/witness.h"
+#include "store/copy_list.h"
 
 namespace sheaf {
 namespace {
@@ -30,6 +33,22 @@ Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& foundi
   return std::optional(*std::move(record));
 }
 
+// A snapshot that has no spare may have been copied over a later folder. So a spare stays only if its newest
+// version is among the copies, and the catalog lacks that.
+Status StampSpare(Env& env, const std::optional<Catalog>& catalog, const Uid& founding, RestoreKind kind) {
+  const Result<std::optional<Catalog>> stamped = Stamped(ReadSpareCatalog(env), founding, kind);
+  if (!stamped.ok() || !*stamped) return {};
+  const Catalog& spare = **stamped;
+  const Uid newest = spare.versions.empty() ? Uid() : spare.versions.back().manifest.identity;
+  const Result<CopyList> list = ReadCopyList(env);
+  const bool is_held = !list.ok() || std::ranges::any_of(list->copies, [&](const CopyRecord& copy) {
+    return copy.key.version == newest;
+  });
+  if (is_held && (!catalog || catalog->FindVersion(newest) == nullptr)) return WriteSpareCatalog(env, spare);
+  SHEAF_TRY(env.Remove(kSpareCatalogFile));
+  return env.SyncFolder();
+}
+
 bool HasData(const DiskTraces& traces) {
   return traces.owner || !traces.versions.empty() || traces.has_unknown_rows;
 }
@@ -50,8 +69,7 @@ Result<std::optional<Catalog>> StampFolder(Env& env, const Uid& founding, Restor
   if (record) SHEAF_TRY(WriteCheckedFile(env, Witness::kFileName, AsText(Encode(*record))));
   SHEAF_TRY(MarkFolder(env, founding));
   if (catalog) SHEAF_TRY(WriteCatalogSnapshot(env, *catalog));
-  if (const auto spare = Stamped(ReadSpareCatalog(env), founding, kind); spare.ok() && spare->has_value())
-    SHEAF_TRY(WriteSpareCatalog(env, spare->value()));
+  SHEAF_TRY(StampSpare(env, catalog, founding, kind));
   return catalog;
 }
 

@@ -7,6 +7,7 @@
 #include "shard/folder_mark.h"
 #include "shard/test_catalog.h"
 #include "shard/witness.h"
+#include "store/copy_list.h"
 #include "store/memory_env.h"
 
 namespace sheaf {
@@ -61,6 +62,24 @@ class RestoredFolder : public ::testing::Test {
   MemoryEnv env_;
   TestCatalog control_{{NodeInfo{.name = "a", .address = "a:1"}}};
 };
+
+TEST_F(RestoredFolder, ASpareCatalogStaysOnlyIfItAloneNamesAVersionOnTheDisk) {
+  const auto stays_beside = [&](const Uid& version) {
+    MemoryEnv env;
+    env.CopyFrom(env_);
+    const CopyList list{{{.key = {version, 0}}}};
+    SHEAF_CHECK(WriteCheckedFile(env, kCopyListFileName, AsText(Encode(list))).ok());
+    SHEAF_CHECK(WriteSpareCatalog(env, control_.catalog).ok() && StampFolder(env, kChild).ok());
+    const Result<Catalog> spare = ReadSpareCatalog(env);
+    EXPECT_TRUE(!spare.ok() || spare->stamp.cluster == kChild);
+    return spare.ok();
+  };
+  const Uid second = control_.catalog.Current()->manifest.identity;
+  EXPECT_FALSE(stays_beside(second));
+  Publish();
+  EXPECT_FALSE(stays_beside(second));
+  EXPECT_TRUE(stays_beside(control_.catalog.Current()->manifest.identity));
+}
 
 TEST_F(RestoredFolder, AStampCanBeRepeatedAfterAPowerCutAtAnyStep) {
   bool finished = false;
