@@ -10,7 +10,7 @@ Five model testers read the changes to existing tests, each in a part that it ha
 | `AnythingThatIsWrittenLongAfterItBeginsAnotherSave` | It went with the guess that it tested. That hid two regressions. | A leftover delta that was never sent is an open bug, with an expected failure |
 | The checker's doubted denials | `unavailable` may stand for `unknown_table` under a fault, if any version at or above the floor lacks the table. | [Kept](bugs/checker-demands-denial-in-doubt.md), since the manual promises that answer. That version must now also be one that some server may still take for the newest. |
 | `test_every_role_is_ready…` | It waits for `/ready`, where it asked once. | Still weaker |
-| `UnderARation…` | It counts links by the client's own state, and not sockets. | Still weaker |
+| `UnderARation…` | It counts links by the client's own state, and not sockets. | Restored: it asks the kernel for the sockets |
 | `test_the_clients_of_dropped_models_are_closed` | It follows the clients' own threads, and not the process's count. | Kept. It still fails if none is closed. |
 | `NodeRepairTest` | The leader gives a wiped node its catalog, so learning it from peers alone is not covered there. | Restored |
 | `AnEmptiedDrainingNodeStaysAHolder…` | The node now restarts, so one that is emptied while it runs is not covered. | Restored: it has both, on a node that started with no duty |

@@ -21,6 +21,16 @@ On real processes, with 3 routers and 8 clients in each of two spells of 16 s, 5
 **Cost.** Beside a dead shard, default clients that need it connect to every node, within their limits on descriptors, and stay connected for 75 s after the last such lookup.
 They call the nodes directly for up to 15 s after it returns. If its replicas are silent, a client's first partial answer comes about 0.3 s later.
 
-**Left.** Each time that a detour ends, one lookup waits for the routers again: up to 1.4 s of its 3 s. With 1 s or less, the first few lookups after a cut can still fail. `KnownGapAShortLookupFailsEachTimeThatTheRoutersAreTriedAgain` pins it.
+**When a detour ended,** one lookup waited for the routers again, for up to 1.4 s, or failed. Now routers that have lacked a shard are *on trial*, until they have given about eight IDs for each shard.
+Meanwhile a lookup that they keep for two fifths of its time, or 250 ms, starts again on the nodes if those are connected, and the detour resumes. In 46 s of a cut, with 100 ms, 3 of 2,135 lookups failed before, and none of 2,067 does now.
+
+| Option | Outcome |
+|---|---|
+| Try the routers with a copy of a lookup, in the background | Not built. It needs a timer in idle clients, and a lookup that nobody owns. |
+| A trial only after a detour for a lacking shard | Tried. Short lookups begin their first detour for slowness, so one still failed. |
+| A trial after any refusal that blames a shard | Chosen. |
+
+**Left.** With 1 s or less, the first few lookups after a cut can still fail, since the client has no connection to the nodes yet. So can those in the first 750 ms of a version that no router has heard of. Until then, both look like a moment's lag, at which a fleet must not dial every node.
+`KnownGapTheFirstLookupOfAVersionThatNoRouterHasHeardOfFails` pins that.
 
 **Tests.** `HalfBlindRoutersTest.*`.

@@ -25,4 +25,4 @@ peers that know better. Asking just once more was tried first, and failed when t
 
 **Cost.** A reader that reaches no shard node now fails, with every row cached.
 
-**What is left.** A node that [is cut off](node-just-cut-off.md) is still believed if no other answers, as promise 3 demands. `tests/bugs/test_readers_without_evidence.py` shows a lone survivor that is stale.
+**What is left.** A node that [is cut off](node-just-cut-off.md) is still believed if no other answers, as promise 3 demands.

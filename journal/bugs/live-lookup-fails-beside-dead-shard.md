@@ -9,4 +9,8 @@ would then answer late in place of refusing, and holding back depends on those r
 
 **Test.** `BatchRunnerTest.LookupsGoSeparatelyWhileARouterLacksAShard`.
 
-**Cost.** More calls while a shard is down. For the first second in which a shard is silent and not dead, a router's refusal says `deadline_exceeded`, and neighbours still fail together. `BatchRunnerTest.KnownGapTheyFailTogether…` pins that.
+**A silent shard** gave `deadline_exceeded`, as overload does, and neighbours still failed together: with two routers and one shard paused for 1.5 s, 598 of 600 lookups of the live shard. To separate lookups at every such refusal would add calls just as an overload begins.
+So the router now says why. Its refusal carries a reason if the shard's replicas have said nothing for half of the call's time, while another shard has answered. The client then separates them, in the eighth of their time that is left. All 600 are answered.
+`SoDoTheyOnceItHasWaitedForASilentOne…` and `ARouterSaysThatAShardIsSilent…` show it. Older clients ignore the reason, and hand it to their programs as a number with no name.
+
+**Cost.** More calls while a shard is down.

@@ -10,7 +10,15 @@
 
 **Cost.** The last of such drains takes up to 4 s longer.
 
-**What is left.** A new leader does not know when seats moved, and a client that was paused has not polled. Lookups then depend on the earlier fix, which needs time.
+**A client that was paused** has not polled. Twelve direct clients were stopped while a shard was drained, and each then made one lookup. With 30 ms none failed, in any form of the code. With 12 ms, from none to all did, by the machine's load.
+
+| Attempt | Outcome |
+|---|---|
+| Ask several servers for the view at the first refusal | Undone. The overdue poll has asked already, and more handshakes on its thread gained nothing. |
+| Wait for the view beyond half of the deadline | Undone. Connecting to the new holders takes as long as fetching the view, so such a lookup only failed later. |
+| Start again the moment that the view comes, and not at the next review | Kept. |
+
+**What is left.** A lookup with less time than two handshakes fails, as a new client's would. Only old holders that kept their copies for any paused client could prevent that, and then no drain would end.
 
 **Test.** `WholeShard.KeepsItsOldHoldersUntilReadersHavePolledForTheNew`.
-`WholeShard.KnownGapANewLeaderReleasesItsOldHoldersBeforeReadersHavePolled` pins the new leader's case, and `BatchRunnerTest.KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders` the paused client's.
+`WholeShard.ANewLeaderKeepsThemToo` and `BatchRunnerTest.ItDoesSoTheMomentThatTheViewShowsThem`. `KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders` pins the rest.

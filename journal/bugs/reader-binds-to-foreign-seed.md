@@ -13,6 +13,6 @@ no longer gives rows either, since [it must reach its own nodes](publish-returns
 **Cost.** Connecting takes a second longer when one seed answers and the others are silent.
 
 **What is left.** If every seed that answers is foreign, and the configuration and the certificate name no cluster, the reader has nothing by which to tell. It cannot refuse, since one
-live seed must be enough. A name closes this. `tests/bugs/test_readers_without_evidence.py` shows it.
+live seed must be enough. A name closes this.
 
 **Since closed** [by design](../founding-on-request.md). Servers and plain-text clients must name their cluster.

@@ -44,6 +44,12 @@ A direct client got a part after 1.3 s, and an `auto` client with paused routers
 **Its cost.** For the 5.25 s that a first dial may take, a client's lookups of a shard that is really silent fail, or come back in part, at their deadline, and not halfway or at once.
 So does a lookup that every other server refuses, while one is silent to its first dial.
 
-**What is left.** In the three cases above, connections that take over 1.5 s, or half of a deadline, still pass for a silent shard.
+**A second fix** took two of the three cases.
+
+- A lookup that waits for a first dial [steps aside](silent-shard-overloaded.md), so it keeps no other in the queue, and need not give way until that room is full too.
+- A router still refuses early, which [gRPC's retries need](first-dial-defeats-grpc-retry.md), but says that it is dialling. Its client then goes on asking until the deadline.
+  With a new router and a shard that was paused for 2.3 s, a lookup with 3 s failed after 2.1 s before, and now succeeds.
+
+**What is left.** A router's partial answer, and a large partial lookup, still take such a shard for silent. Waiting would cost them the other shards' rows if it really is. `KnownGapARoutersPartialLookupLacksRows…` pins it.
 
 **Wrong guesses.** The wait between dials and the rarer probes of a refusing server were suspected. Neither applies before a first connection.

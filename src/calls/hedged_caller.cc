@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "model/caller_messages.h"
+#include "model/refusals.h"
 #include "net/connection.h"
 
 namespace sheaf {
@@ -110,14 +111,30 @@ std::optional<PeerId> HedgedCaller::OnlyPeerOf(const Call& call) {
 }
 
 bool HedgedCaller::IsOutOfReach(const Call& call) const {
-  return std::ranges::none_of(call.candidates.first(call.candidates.size() - call.last_resorts),
+  return std::ranges::none_of(call.usual_candidates(),
                               [&](PeerId id) { return id < peers_.size() && peers_[id].connected; });
 }
 
 bool HedgedCaller::IsEarly(const Call& call) const {
   return IsOutOfReach(call) &&
-         std::ranges::any_of(call.candidates.first(call.candidates.size() - call.last_resorts),
-                             [&](PeerId id) { return transport_.IsOnItsWay(id); });
+         std::ranges::any_of(call.usual_candidates(), [&](PeerId id) { return transport_.IsOnItsWay(id); });
+}
+
+bool HedgedCaller::AreSilent(std::span<const PeerId> peers, Duration least, Time now) const {
+  bool any_connected = false;
+  for (const PeerId id : peers) {
+    if (id >= peers_.size() || !peers_[id].connected) continue;
+    const Peer& peer = peers_[id];
+    if (peer.attempts.empty() || SilenceOf(peer, now) < std::max(least, peer.attempts.front().late_after))
+      return false;
+    any_connected = true;
+  }
+  return any_connected;
+}
+
+bool HedgedCaller::IsAnyInFirstDial(std::span<const PeerId> peers) const {
+  return std::ranges::any_of(peers,
+                             [&](PeerId id) { return id < peers_.size() && peers_[id].in_first_dial; });
 }
 
 std::optional<PeerId> HedgedCaller::MostNeeded(const std::function<bool(PeerId)>& undialled,
@@ -128,7 +145,7 @@ std::optional<PeerId> HedgedCaller::MostNeeded(const std::function<bool(PeerId)>
   std::optional<PeerId> best;
   std::pair best_rank(kMaxCandidates, true);
   for (const Call* call : active_) {
-    const std::span usual = call->candidates.first(call->candidates.size() - call->last_resorts);
+    const std::span usual = call->usual_candidates();
     const size_t place = std::ranges::find_if(usual, undialled) - usual.begin();
     if (place == usual.size()) continue;
     if (call->ever_refused_by_ == 0 && std::ranges::any_of(usual, is_trusted)) continue;
@@ -207,7 +224,7 @@ bool HedgedCaller::IsHopeless(const Call& call, Time now) {
 
 bool HedgedCaller::AwaitsAFirstDial(const Call& call) {
   return call.awaits_first_dials &&
-         std::ranges::any_of(call.candidates, [&](PeerId id) { return PeerAt(id).in_first_dial; });
+         (call.last_refusal_.reason() == kShardIsBeingDialled || IsAnyInFirstDial(call.candidates));
 }
 
 Time HedgedCaller::StopsWaitingForAPeerAt(const Call& call) {

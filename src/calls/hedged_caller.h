@@ -91,11 +91,15 @@ class HedgedCaller {
     // connection, which may have been before it began. This may be set later too.
     bool gives_way = false;
     // While a candidate's first dial is under way, it neither gives way nor gives up before its deadline: a
-    // peer that is slow to greet has not failed. This may be changed later too.
+    // peer that is slow to greet has not failed. A router's dial counts too. This may be changed later too.
     bool awaits_first_dials = false;
     bool ends_at_a_refusal = false;
     // For Accept() to set: the best reply that it has taken lacks rows. The call will end well in any case.
     bool has_only_part = false;
+
+    std::span<const PeerId> usual_candidates() const {
+      return candidates.first(candidates.size() - last_resorts);
+    }
 
    protected:
     ~Call() = default;
@@ -163,11 +167,14 @@ class HedgedCaller {
   // The peer that the call waits for, if there is exactly one.
   static std::optional<PeerId> OnlyPeerOf(const Call& call);
 
-  bool IsAnyConnected() const { return std::ranges::any_of(peers_, &Peer::connected); }
   // Whether none of its candidates is connected, but for last resorts.
   bool IsOutOfReach(const Call& call) const;
   // Whether it is out of reach only because a connection is on its way.
   bool IsEarly(const Call& call) const;
+  // Whether some are connected, and each of those is late and has said nothing since, for `least` or more. A
+  // peer that is only busy keeps answering something.
+  bool AreSilent(std::span<const PeerId> peers, Duration least, Time now) const;
+  bool IsAnyInFirstDial(std::span<const PeerId> peers) const;
 
   // Among the candidates of calls that were refused or trust none, the best placed that is `undialled`. Those
   // that have failed it hold no place. With `one_at_a_time`, a call that has hope of another needs none.

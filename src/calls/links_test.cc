@@ -1,8 +1,10 @@
 #include "calls/links.h"
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <filesystem>
 #include <set>
 #include <thread>
 
@@ -162,6 +164,18 @@ class ManyLinksTest : public testing::Test {
     }
     return names;
   }
+  // On the loop, which alone opens and closes them. It asks the kernel.
+  size_t SocketsToNodes() const {
+    size_t count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      sockaddr_in peer{};
+      socklen_t size = sizeof(peer);
+      if (getpeername(std::stoi(entry.path().filename()), reinterpret_cast<sockaddr*>(&peer), &size) != 0)
+        continue;
+      count += nodes_->address() == Cat("127.0.0.1:", ntohs(peer.sin_port)) ? 1 : 0;
+    }
+    return count;
+  }
   template <class Condition>
   void AwaitOnLoop(Condition condition) {
     Await([&] {
@@ -236,7 +250,8 @@ TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfS
     loop_.Call([&] {
       links_->caller().Cancel(calls[i]);
       EXPECT_LE(NodesDialled().size(), i + 1);
-      EXPECT_LE(std::ranges::count_if(calls, is_in_reach), 6);
+      EXPECT_LE(SocketsToNodes(), 6);
+      EXPECT_GE(SocketsToNodes(), std::ranges::count_if(calls, is_in_reach));
     });
   }
   loop_.Call([&] { links_.reset(); });

@@ -32,8 +32,8 @@ Status CheckModel(const Routes& routes, const PendingLookup& lookup) {
                ": if one of that name was dropped, connect again with min_version 0 to read the new one");
 }
 
-// A lookup that has waited for its version counts for nothing in the queue's limit. A few have waited enough,
-// and start at once.
+// A lookup that has waited for its version, or stepped aside, counts for nothing in the queue's limit. A few
+// have waited enough, and start at once.
 bool HasRoom(const PendingLookup& lookup, const VersionRoutes& version, size_t& woken_bytes) {
   if (lookup.admitted_bytes > 0 || lookup.fills_cache) return true;
   woken_bytes += version.RowBytesOf(lookup);
@@ -61,8 +61,10 @@ void BatchRunner::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
   context_.paths.SetRoutes(routes_);
   opinions_.ForgetAllBut(*routes_);
   batches_.remove_if([&](PendingBatch& batch) {
-    const bool retired = !routes_->outage.ok() || !routes_->Find(batch.version().manifest().id());
+    const VersionPtr version = routes_->Find(batch.version().manifest().id());
+    const bool retired = !routes_->outage.ok() || !version;
     if (retired) StartAgain(batch, 0);
+    if (version.get() != &batch.version()) batch.NoteNews();  // Its holders have changed.
     return retired;
   });
   Start(parked_.TakeAll(), now);
@@ -195,6 +197,7 @@ void BatchRunner::Recover(PendingBatch& batch, Time now) {
   if (again) return StartAgain(batch, again->min_version);
   NoteCrowds(batch, now);
   if (batch.empty()) return;
+  released_bytes_ += batch.StepAside(host_.budget(), now);
   batch.GiveWay(host_.OthersWait(now));
   FailIfOutOfMemory(batch, [&] { batch.StartCalls(now); });
 }
@@ -213,9 +216,14 @@ void BatchRunner::NoteOutcomes(const PendingBatch& batch, Answers outcomes, Time
     if (is_late && batch.calls().size() > 1 && IsOverLimit(status)) steering_.OnOverLimit(status, now);
     const Duration allowed = lookup.deadline - lookup.arrived;
     const bool only_sparse = batch.version().manifest().plan.split() && !batch.path().routed[Group::kLaned];
-    steering_.OnOutcome(
-        batch.path(),
-        {allowed, is_late ? allowed : now - lookup.arrived, batch.timings.node_wait, only_sparse}, now);
+    steering_.OnOutcome(batch.path(),
+                        {.allowed = allowed,
+                         .latency = is_late ? allowed : now - lookup.arrived,
+                         .node_wait = batch.timings.node_wait,
+                         .routed_only_sparse = only_sparse,
+                         .ids_per_shard = static_cast<double>(lookup.request.ids.size()) /
+                                          batch.version().manifest().plan.shards},
+                        now);
   }
   answered_.splice(answered_.end(), outcomes);
 }

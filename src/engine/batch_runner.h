@@ -28,6 +28,7 @@ class BatchRunner {
     // A lookup has waited for its version, among many, and counts for nothing. It must go through the queue
     // again.
     virtual void Enqueue(PendingLookup lookup) = 0;
+    virtual SharedBudget& budget() = 0;
     // Whether lookups are kept waiting by those in flight.
     virtual bool OthersWait(Time /*now*/) const { return false; }
     // Says where a slow lookup's time went, at most once a second.

@@ -59,6 +59,8 @@ class BatchRunnerTest : public testing::Test,
   void Begin(LookupPath path, Plan plan = {.shards = kShards}, uint32_t row_bytes = 8) {
     paths_.emplace(caller_, PathChooser::Options{.path = path,
                                                  .most_connections = most_connections_,
+                                                 .usual_in_process = usual_in_process_,
+                                                 .most_in_process = most_in_process_,
                                                  .most_in_need = most_connections_,
                                                  .in_router = in_router_});
     currency_.emplace(in_router_);
@@ -113,6 +115,13 @@ class BatchRunnerTest : public testing::Test,
     PendingLookup& lookup =
         ready_.emplace_back(request, now_, [&asked](AnswerPtr answer) { asked.answer = std::move(answer); });
     lookup.if_current = true;
+    return asked;
+  }
+  Asked& Relay100Ids(const Request& request) {
+    static constexpr CallSection kOfWide{1, 100};
+    Asked& asked = Ask("wide", kOfWide.count, request);
+    ready_.back().relayed = true;
+    ready_.back().sections = {&kOfWide, 1};
     return asked;
   }
   void Go() {
@@ -191,6 +200,14 @@ class BatchRunnerTest : public testing::Test,
   void DialForTheFirstTime(PeerId peer) { caller_.OnFirstDial(peer, now_); }
   void AskBrokenPeersAgain() { caller_.AskBrokenPeersAgain(now_); }
   PeerState StateOf(PeerId peer) const { return CallExplainer(caller_).ConditionOf(peer, now_).state; }
+  // Of the same process. It wants every node, and has `other_files` too.
+  std::unique_ptr<PathChooser> AnotherDirectClient(size_t other_files) {
+    auto other = std::make_unique<PathChooser>(
+        caller_, PathChooser::Options{.path = LookupPath::kDirect, .other_files = other_files});
+    other->SetRoutes(std::make_shared<const Routes>(routes_));
+    EXPECT_THAT(other->TakeWanted().value_or(Links::Wanted()).all, SizeIs(kShards));
+    return other;
+  }
   static ShardCallHeader HeaderOf(const Sent& sent) { return ShardCall::Parse(sent.payload)->header; }
   PeerId OwnLanesNode() {
     Ask("laned", 1, {.deadline = 1s});
@@ -209,6 +226,9 @@ class BatchRunnerTest : public testing::Test,
   std::vector<PeerId> fallbacks_;
   bool is_rationed_ = false;
   size_t most_connections_ = SIZE_MAX;
+  size_t usual_in_process_ = SIZE_MAX;
+  size_t most_in_process_ = SIZE_MAX;
+  size_t released_ = 0;  // Each lookup counts for one byte.
   int seeks_ = 0;
   int searches_ = 0;
   int views_asked_ = 0;
@@ -246,10 +266,12 @@ class BatchRunnerTest : public testing::Test,
   const Currency& currency() const override { return *currency_; }
   void Refresh() override { ++views_asked_; }
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
-  void Release(size_t /*thread*/, size_t /*bytes*/, size_t /*late_bytes*/) override {}
+  void Release(size_t /*thread*/, size_t bytes, size_t /*late_bytes*/) override { released_ += bytes; }
+  SharedBudget& budget() override { return budget_; }
   void Enqueue(PendingLookup lookup) override { ready_.push_back(std::move(lookup)); }
   bool OthersWait(Time /*now*/) const override { return others_wait_; }
 
+  SharedBudget budget_;
   Plan plan_;
   uint32_t row_bytes_ = 0;
   RouteMaker route_maker_{"", {}, 1};
@@ -335,12 +357,34 @@ TEST_F(BatchRunnerTest, ADozenSlowAnswersShowThatAFloorIsNotPublished) {
   EXPECT_EQ(asked.code(), Code::kVersionUnavailable);
 }
 
-TEST_F(BatchRunnerTest, KnownGapSoDoesASecondOfThem) {
+TEST_F(BatchRunnerTest, SoDoesASecondOfThem) {
   Begin(LookupPath::kDirect);
   const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
   Go();
-  for (int answers = 0; answers < 4; ++answers, Wait(400ms)) HearViewsFor(20ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(asked.code(), Code::kVersionUnavailable), "asked.code()");
+  for (int answers = 0; answers < 3; ++answers) {
+    EXPECT_EQ(asked.code(), std::nullopt);
+    const Time left = now_;
+    currency_->OnAsked(left);
+    Wait(400ms);
+    currency_->OnAnswer(Source::kNode, Health::kServing, left, now_);
+  }
+  EXPECT_EQ(asked.code(), Code::kVersionUnavailable);
+}
+
+TEST_F(BatchRunnerTest, NoPauseCountsThoughARequestWasOutMeanwhile) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 60s, .min_version = 2});
+  Go();
+  for (const bool is_whole_process : {true, false}) {
+    HearViewsFor(100ms);
+    const Time left = now_;
+    currency_->OnAsked(left);
+    Wait(20ms);
+    is_whole_process ? void(now_ += 5s) : Wait(5s);
+    currency_->OnAnswer(Source::kNode, Health::kServing, left, now_);
+    HearViewsFor(100ms);
+    EXPECT_EQ(asked.code(), std::nullopt);
+  }
 }
 
 TEST_F(BatchRunnerTest, APauseOfTheReaderDoesNotShowThatAFloorIsNotPublished) {
@@ -448,18 +492,44 @@ TEST_F(BatchRunnerTest, LookupsGoSeparatelyWhileARouterLacksAShard) {
   EXPECT_THAT(sent_, SizeIs(1));
 }
 
-TEST_F(BatchRunnerTest, KnownGapTheyFailTogetherUntilItHasFoundTheShardSilent) {
+TEST_F(BatchRunnerTest, SoDoTheyOnceItHasWaitedForASilentOneButNotIfItWasOnlyLate) {
   Begin(LookupPath::kRouters);
-  const Asked& sound = Ask("wide", 1, {.deadline = 500ms});
-  Ask("wide", 10, {.deadline = 500ms});
-  Go();
-  Wait(400ms);
-  Reply(std::exchange(sent_, {}).at(0), Error(Code::kDeadlineExceeded, "replicas of shard 3"));
-  for (int i = 0; i < 100; ++i, Wait(1ms)) {
-    std::erase_if(sent_, [](const Sent& sent) { return HeaderOf(sent).id_count != 1; });
-    AnswerAll();
+  for (const Reason reason : {Reason::kNone, kShardIsSilent}) {
+    const Asked& sound = Ask("wide", 1, {.deadline = 500ms});
+    const Asked& doomed = Ask("wide", 10, {.deadline = 500ms});
+    Go();
+    Wait(440ms);
+    const Status refusal(Code::kDeadlineExceeded, "replicas of shard 3", reason);
+    Reply(std::exchange(sent_, {}).at(0), refusal);
+    for (const Sent& sent : std::exchange(sent_, {}))
+      HeaderOf(sent).id_count == 1 ? Answer(sent) : Reply(sent, refusal);
+    EXPECT_EQ(sound.code(), reason == kShardIsSilent ? Code::kOk : Code::kDeadlineExceeded);
+    ASSERT_EQ(doomed.code(), Code::kDeadlineExceeded);
+    EXPECT_EQ(doomed.answer->status().reason(), Reason::kNone);
   }
-  EXPECT_EQ(sound.code(), Code::kDeadlineExceeded);
+}
+
+TEST_F(BatchRunnerTest, ARouterSaysThatAShardIsSilentOnlyIfItsNodesHaveSaidNothingWhileOthersAnswered) {
+  in_router_ = true;
+  Begin(LookupPath::kDirect);
+  const auto reason_after = [&](const auto& meanwhile) {
+    ConnectAll();
+    sent_.clear();
+    const Asked& asked = Relay100Ids({.deadline = 200ms});
+    Go();
+    Wait(190ms);
+    meanwhile();
+    Wait(10ms);
+    EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+    return asked.answer->status().reason();
+  };
+  EXPECT_EQ(reason_after([&] { AnswerAll(/*silent=*/0); }), kShardIsSilent);
+  EXPECT_EQ(reason_after([] {}), Reason::kNone);
+  const auto answer_a_probe_too = [&] {
+    AnswerAll(/*silent=*/0);
+    for (const Sent& probe : std::exchange(probes_, {})) Reply(probe, Bytes());
+  };
+  EXPECT_EQ(reason_after(answer_a_probe_too), Reason::kNone);
 }
 
 // A silent shard
@@ -503,6 +573,84 @@ TEST_F(BatchRunnerTest, APatientLookupOfASilentShardGivesWayOnlyToOthersThatWait
   Wait(200ms);
   ASSERT_EQ(asked.code(), Code::kUnavailable);
   EXPECT_THAT(asked.answer->status().message(), HasSubstr("shard 0"));
+}
+
+TEST_F(BatchRunnerTest, ALookupThatAwaitsOnlyASilentShardLeavesItsRoomToOthers) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 100, {.deadline = 1s});
+  Go();
+  const Sent unanswered = *std::ranges::find(sent_, 0, &Sent::peer);
+  AnswerAll(/*silent=*/0);
+  Wait(10ms);
+  EXPECT_EQ(released_, 1);
+  Answer(unanswered);
+  EXPECT_EQ(asked.code(), Code::kOk);
+  EXPECT_EQ(released_, 1);
+}
+
+TEST_F(BatchRunnerTest, OneThatAwaitsABusyShardKeepsIt) {
+  Begin(LookupPath::kDirect);
+  Ask("wide", 100, {.deadline = 1s});
+  Go();
+  AnswerAll(/*silent=*/0);
+  for (size_t others = 1; others <= 100; ++others, Wait(1ms)) {
+    Ask("wide", 100, {.deadline = 1s});
+    Go();
+    AnswerAll();
+    ASSERT_EQ(released_, others);
+  }
+}
+
+TEST_F(BatchRunnerTest, TheMemoryOfThoseThatLeaveTheirRoomIsBoundedAndComesBack) {
+  constexpr size_t kMebibyte = size_t{1} << 20;
+  Begin(LookupPath::kDirect, {.shards = kShards}, 1024);
+  const size_t most = SharedBudget::kAside.bytes() / kMebibyte;
+  for (int round = 0; round < 2; ++round, Wait(1s)) {
+    ConnectAll();
+    released_ = 0;
+    for (size_t i = 0; i < most + 10; ++i) {
+      Ask("wide", 1024, {.deadline = 1s});
+      Go();
+      AnswerAll(/*silent=*/0);
+    }
+    Wait(100ms);
+    EXPECT_EQ(released_, most);
+  }
+}
+
+TEST_F(BatchRunnerTest, ALookupThatAwaitsRoutersLeavesItsRoomOnlyWhileTheClientFindsAShardSilent) {
+  Begin(LookupPath::kAuto);
+  const auto keep_the_router_busy_for = [&](Duration time) {
+    for (const Time until = now_ + time; now_ < until; Wait(1ms)) {
+      Ask("wide", 2, {.deadline = 1s});
+      Go();
+      Answer(Sent(sent_.back()));
+      --released_;
+    }
+  };
+  Ask("wide", 2, {.deadline = 1s});
+  Go();
+  ASSERT_EQ(sent_.at(0).peer, kRouter);
+  keep_the_router_busy_for(50ms);
+  EXPECT_EQ(released_, 0);
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  ASSERT_NE(sent_.back().peer, kRouter);
+  keep_the_router_busy_for(200ms);
+  EXPECT_EQ(released_, 2);
+}
+
+TEST_F(BatchRunnerTest, KnownGapItKeepsItsRoomAtARouterThatAwaitsASilentShardButAnswersOthers) {
+  Begin(LookupPath::kRouters);
+  Ask("wide", 100, {.deadline = 1s});
+  Go();
+  constexpr size_t kOthers = 200;
+  for (size_t i = 0; i < kOthers; ++i, Wait(1ms)) {
+    Ask("wide", 1, {.deadline = 1s});
+    Go();
+    Answer(Sent(sent_.back()));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(released_, kOthers + 1), "released_");
 }
 
 // Shard 0's node has not greeted in two seconds.
@@ -551,13 +699,53 @@ TEST_F(SlowFirstDialTest, ARouterLeavesItsCallerTimeToAskAnother) {
   EXPECT_EQ(asked.code(), Code::kUnavailable);
 }
 
-TEST_F(SlowFirstDialTest, KnownGapABusyClientsLookupFailsThoughTheNodeGreetsInTime) {
+TEST_F(SlowFirstDialTest, ALookupLeavesItsRoomSoThatNoOtherNeedWait) {
   const Asked& asked = AskMeanwhile(100, /*allow_partial=*/false);
-  others_wait_ = true;
+  HearOnlyFromNodesFor(10ms);
+  EXPECT_EQ(released_, 1);
+  HearOnlyFromNodesFor(2s);
+  Connect(0);
+  AnswerAll();
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(SlowFirstDialTest, KnownGapARoutersPartialLookupLacksRowsThoughTheNodeGreetsInTime) {
+  in_router_ = true;
+  const Asked& asked = AskMeanwhile(100, /*allow_partial=*/true);
   HearOnlyFromNodesFor(500ms);
   Connect(0);
   AnswerAll();
-  EXPECT_EQ(asked.code(), Code::kUnavailable);
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(asked.answer->complete()), "complete");
+}
+
+TEST_F(BatchRunnerTest, ARouterSaysThatItIsStillDiallingAShard) {
+  in_router_ = true;
+  Begin(LookupPath::kDirect);
+  for (const bool is_dialling : {true, false}) {
+    is_dialling ? DialForTheFirstTime(0) : Disconnect(0);
+    const Asked& asked = Relay100Ids({.deadline = 3s});
+    Go();
+    HearOnlyFromNodesFor(1500ms);
+    ASSERT_EQ(asked.code(), Code::kUnavailable);
+    EXPECT_EQ(asked.answer->status().reason(), is_dialling ? kShardIsBeingDialled : Reason::kNone);
+  }
+}
+
+TEST_F(BatchRunnerTest, ItsClientThenKeepsAskingUntilTheDeadline) {
+  Begin(LookupPath::kRouters);
+  for (const Reason reason : {Reason::kNone, kShardIsBeingDialled}) {
+    ConnectAll();
+    const Asked& asked = Ask("wide", 100, {.deadline = 3s});
+    Go();
+    for (int i = 0; i < 29; ++i, Wait(100ms)) {
+      for (const Sent& probe : std::exchange(probes_, {})) Reply(probe, Bytes());
+      for (const Sent& sent : std::exchange(sent_, {}))
+        Reply(sent, Status(Code::kUnavailable, "replicas of shard 0", reason));
+    }
+    AnswerAll();
+    EXPECT_EQ(asked.code(), reason == Reason::kNone ? Code::kUnavailable : Code::kOk);
+  }
 }
 
 // A router that lacks a shard
@@ -803,17 +991,56 @@ TEST_P(HalfBlindRoutersTest, ALookupTooShortToHearFromEveryRouterStillShowsTheNe
   EXPECT_TRUE(CallsOnlyNodes());
 }
 
-TEST_P(HalfBlindRoutersTest, KnownGapAShortLookupFailsEachTimeThatTheRoutersAreTriedAgain) {
+TEST_P(HalfBlindRoutersTest, NoLookupIsLostOrWaitsLongWhenTheRoutersAreTriedAgain) {
   AskAndBeLetDownBy(2);
   AnswerAll();
-  for (const Duration pause : {1s, 20s}) {
-    Wait(pause);
-    const Asked& asked = Ask("wide", 2, {.deadline = 100ms, .allow_partial = GetParam()});
+  for (const auto deadline : {12ms, 100ms, 3000ms}) {
+    Wait(20s);
+    for (const PeerId router : {kRouter, kRouter + 1}) Connect(router);
+    const Asked& asked = Ask("wide", 2, {.deadline = deadline, .allow_partial = GetParam()});
     Go();
-    HearOnlyFromNodesFor(100ms);
-    ASSERT_NE(asked.answer, nullptr);
-    EXPECT_EQ(asked.code() == Code::kOk && asked.answer->complete(), pause == 1s);
+    ASSERT_FALSE(CallsOnlyNodes());
+    HearOnlyFromNodesFor(std::min<Duration>(deadline * 3 / 5, HedgedCaller::kSilence + 2ms));
+    ASSERT_EQ(asked.code(), Code::kOk);
+    EXPECT_TRUE(asked.answer->complete());
   }
+}
+
+TEST_P(HalfBlindRoutersTest, NorIfTheyWereLeftForBeingSlowWhileTheyAwaitedTheShard) {
+  for (int lookups = 0; true; ++lookups) {
+    ASSERT_LT(lookups, 100);
+    for (const PeerId router : {kRouter, kRouter + 1}) Connect(router);
+    sent_.clear();
+    Ask("wide", 2, {.deadline = 100ms});
+    Go();
+    if (CallsOnlyNodes()) break;
+    Wait(90ms);
+    for (const Sent& sent : std::exchange(sent_, {}))
+      Reply(sent, Status(Code::kDeadlineExceeded, "replicas of shard 3", kShardIsSilent));
+    Wait(10ms);
+  }
+  AnswerAll();
+  Wait(40s);
+  const Asked& asked = Ask("wide", 2, {.deadline = 100ms, .allow_partial = GetParam()});
+  Go();
+  ASSERT_FALSE(CallsOnlyNodes());
+  HearOnlyFromNodesFor(60ms);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_P(HalfBlindRoutersTest, OnceTheyHaveAnsweredEnoughASlowLookupIsNoReasonToLeaveAgain) {
+  AskAndBeLetDownBy(2);
+  AnswerAll();
+  Wait(20s);
+  for (int i = 0; i < 16; ++i) {
+    Ask("wide", 2, {.deadline = 100ms});
+    Go();
+    AnswerAll();
+  }
+  const Asked& asked = Ask("wide", 2, {.deadline = 100ms});
+  Go();
+  HearOnlyFromNodesFor(90ms);
+  EXPECT_EQ(asked.code(), std::nullopt);
 }
 
 INSTANTIATE_TEST_SUITE_P(AllowPartial, HalfBlindRoutersTest, testing::Bool());
@@ -1225,19 +1452,33 @@ class LeasedRouterTest : public BatchRunnerTest {
 };
 
 TEST_F(LeasedRouterTest, ItGivesCachedRowsOnlyWhileItIsConnectedToSomeNode) {
+  const auto is_confirmed = [&] {
+    const Asked& asked = AskForIdZero();
+    AnswerAll();
+    return asked.is_confirmed();
+  };
   for (PeerId peer = 1; peer <= kRouter; ++peer) Disconnect(peer);
-  EXPECT_TRUE(AskForIdZero().is_confirmed());
+  EXPECT_TRUE(is_confirmed());
   Disconnect(0);
   const Asked& asked = AskForIdZero();
   Wait(1s);
   EXPECT_EQ(asked.code(), Code::kUnavailable);
   Connect(0);
-  EXPECT_TRUE(AskForIdZero().is_confirmed());
+  EXPECT_TRUE(is_confirmed());
 }
 
-TEST_F(LeasedRouterTest, KnownGapItGivesThemThoughEveryNodeHasFallenSilent) {
+TEST_F(LeasedRouterTest, NorDoesItGiveThemOnceEveryNodeHasFallenSilent) {
   const Asked& asked = AskForIdZero();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asked.is_confirmed()), "is_confirmed");
+  Wait(1s);
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+}
+
+TEST_F(LeasedRouterTest, AnyNodesReplyWillDoWhateverItsHealthAndASilentOneIsPassedOver) {
+  const Asked& asked = AskForIdZero();
+  const PeerId silent = sent_.at(0).peer;
+  Wait(250ms);
+  AnswerAllInDoubt(silent);
+  EXPECT_TRUE(asked.is_confirmed());
 }
 
 // That node's view may have brought the version back after a discard.
@@ -1263,7 +1504,7 @@ TEST_F(BatchRunnerTest, KnownGapTheFirstLookupOfAVersionThatNoRouterHasHeardOfFa
   Go();
   ASSERT_EQ(sent_.at(0).peer, kRouter);
   HearOnlyFromNodesFor(100ms);
-  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(asked.code(), Code::kOk), "asked.code()");
 }
 
 TEST_F(BatchRunnerTest, SilentNodesDoNotKeepTheRoutersFromTheirTurn) {
@@ -1698,6 +1939,19 @@ TEST_F(BatchRunnerTest, ALookupFollowsItsShardToNewHolders) {
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
+TEST_F(BatchRunnerTest, ItDoesSoTheMomentThatTheViewShowsThem) {
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Ask("wide", 1, {.deadline = 30ms});
+  Go();
+  const Sent first = std::exchange(sent_, {}).at(0);
+  Reply(first, Error(Code::kVersionUnavailable, "not held"));
+  Wait(11ms);
+  view_.versions[0].holders[first.peer] = {(first.peer + 1) % kShards};
+  ShowView();
+  AnswerAll(/*silent=*/first.peer);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
 // As after a pause in which all of the shard's replicas were drained.
 TEST_F(BatchRunnerTest, KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders) {
   Begin(LookupPath::kDirect);
@@ -1705,7 +1959,7 @@ TEST_F(BatchRunnerTest, KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders) {
   Go();
   Reply(std::exchange(sent_, {}).at(0), Error(Code::kVersionUnavailable, "not held"));
   Wait(19ms);
-  EXPECT_EQ(asked.code(), Code::kUnavailable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asked.answer), "asked.answer");
 }
 
 TEST_F(BatchRunnerTest, ALookupFollowsTheRoutersToNewAddresses) {
@@ -1885,6 +2139,37 @@ TEST_F(BatchRunnerTest, TooManyNodesAreRationedWithoutRoutersAndGivenUpOnceThose
   Connect(kRouter);
   Wait(15s);
   EXPECT_THAT(wanted_.back(), SizeIs(0));
+}
+
+TEST_F(BatchRunnerTest, AnIdleClientIsRationedWhileTheProcessClientsTogetherWantTooMuch) {
+  most_connections_ = kShards;
+  most_in_process_ = (2 * kShards) + 1;
+  Begin(LookupPath::kDirect);
+  for (const size_t other_files : {1, 2, 1}) {
+    const std::unique_ptr<PathChooser> other = AnotherDirectClient(other_files);
+    Wait(1s);
+    EXPECT_EQ(is_rationed_, other_files == 2);
+  }
+}
+
+TEST_F(BatchRunnerTest, BesideRoutersItHoldsNodesOnlyWhileTheProcessOtherClientsLeaveRoom) {
+  most_connections_ = usual_in_process_ = (2 * kShards) - 1;
+  Begin(LookupPath::kAuto, {.shards = kShards}, /*row_bytes=*/64);
+  const auto nodes_wanted_after_large_lookups = [&] {
+    for (int i = 0; i < 8; ++i) {
+      Ask("wide", 4000, {.deadline = 1s});
+      Go();
+      AnswerAll();
+    }
+    return wanted_.back().size();
+  };
+  EXPECT_EQ(nodes_wanted_after_large_lookups(), kShards);
+  std::unique_ptr<PathChooser> other = AnotherDirectClient(0);
+  Wait(15s);
+  EXPECT_THAT(wanted_.back(), SizeIs(0));
+  EXPECT_EQ(nodes_wanted_after_large_lookups(), 0);
+  other.reset();
+  EXPECT_EQ(nodes_wanted_after_large_lookups(), kShards);
 }
 
 TEST_F(BatchRunnerTest, ANewVersionDoesNotRestartALargeLookupWhoseOwnHasBeenConfirmed) {

@@ -11,8 +11,7 @@ namespace sheaf {
 
 // What a server must have said before a lookup is answered, from least to most.
 enum class Need : uint8_t {
-  kNothing,   // a router's lease vouches for it
-  kAnyReply,  // it fills a client's cache
+  kAnyReply,  // a router's lease vouches for it, or it fills a cache
   kRetained,  // it is a snapshot's, whose version may have been removed
   kCurrent,
 };
@@ -34,8 +33,7 @@ class Currency {
   Need NeedOf(const PendingLookup& lookup) const {
     if (lookup.if_current) return Need::kCurrent;
     if (lookup.if_retained) return Need::kRetained;
-    if (in_router_) return Need::kNothing;
-    return lookup.fills_cache ? Need::kAnyReply : Need::kRetained;
+    return in_router_ || lookup.fills_cache ? Need::kAnyReply : Need::kRetained;
   }
   static Word WordOf(const ShardReplyHeader& reply, Health health, Need need) {
     return need >= Need::kRetained && reply.IsInDoubt(health) ? Word::kDoubted : Word::kGiven;

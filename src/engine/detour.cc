@@ -29,6 +29,7 @@ constexpr Duration kQueueMemory = 100ms;
 constexpr Duration kShortestDetour = 15s;
 constexpr Duration kTrial = 2s;
 constexpr Duration kMemory = 60s;
+constexpr double kIdsPerShardOnTrial = 8;
 constexpr int kMostQuadruplings = 2;
 
 Duration Between(Duration least, Duration most, double factor) {
@@ -52,6 +53,8 @@ void Detour::Owe(double weight, Duration most, Time now) {
 
 void Detour::OnRouted(const Outcome& outcome, Time now) {
   if (IsTaken(now)) return;
+  if (AreRoutersOnTrial() && outcome.latency < outcome.allowed)
+    trial_left_ -= std::min(outcome.ids_per_shard, 1.0);
   if (outcome.HasQueued()) nodes_queued_at_ = now;
   if (!NeedsShards(now)) failures_ = 0;
   const bool is_bad = outcome.routed_only_sparse ? outcome.latency >= outcome.allowed : IsSlow(outcome);
@@ -71,7 +74,12 @@ void Detour::OnRouted(const Outcome& outcome, Time now) {
   DrawLimit();
 }
 
-void Detour::OnRoutersLackShard(Time now) { until_ = std::max(until_, now + kShortestDetour); }
+void Detour::OnRoutersLackShard(Time now) {
+  until_ = std::max(until_, now + kShortestDetour);
+  PutRoutersOnTrial();
+}
+
+void Detour::PutRoutersOnTrial() { trial_left_ = kIdsPerShardOnTrial; }
 
 void Detour::OnDetoured(const Outcome& outcome, Time now) {
   if (!IsTaken(now)) return;
@@ -82,6 +90,7 @@ void Detour::OnDetoured(const Outcome& outcome, Time now) {
   if (debt_ < Between(kLeastDebtToReturn, kMostDebtToReturn, limit_factor_)) return;
   failures_ = std::min(failures_ + 1, kMostQuadruplings);
   until_ = now;
+  trial_left_ = 0;
   debt_ = {};
   DrawLimit();
 }

@@ -16,7 +16,8 @@ namespace sheaf {
 //    the detour ends once most of its own lookups are slow or have queued. The next limit is then higher.
 // 3. Otherwise routers are tried again after a while. If they are still slow the detour resumes at once, for
 //    four times as long.
-// 4. If every router lacks a shard, a detour begins at once: the reader may reach what they cannot.
+// 4. If every router lacks a shard, a detour begins at once: the reader may reach what they cannot. They
+//    are then on trial until they have given so many rows that the shard's were most likely among them.
 class Detour {
  public:
   struct Outcome {
@@ -26,6 +27,7 @@ class Detour {
 
     bool HasQueued() const;
     bool routed_only_sparse = false;
+    double ids_per_shard = 0;
   };
 
   explicit Detour(uint64_t seed) : random_(seed) { DrawLimit(); }
@@ -34,10 +36,13 @@ class Detour {
   void OnRouted(const Outcome& outcome, Time now);
   void OnDetoured(const Outcome& outcome, Time now);
   void OnRoutersLackShard(Time now);
+  void PutRoutersOnTrial();
 
   bool IsTaken(Time now) const { return now < until_; }
   // It is taken or may soon be, so connections to the shards are worth having.
   bool NeedsShards(Time now) const;
+  // Meanwhile one lookup that they keep waiting shows that they still lack the shard.
+  bool AreRoutersOnTrial() const { return trial_left_ > 0; }
 
  private:
   void DrawLimit() { limit_factor_ = random_.Fraction(); }
@@ -53,6 +58,7 @@ class Detour {
   Time until_ = Time::min();
   int failures_ = 0;  // detours in a row that were no better
   int resumptions_ = 0;
+  double trial_left_ = 0;  // IDs for each shard
 };
 
 }  // namespace sheaf

@@ -16,6 +16,8 @@ constexpr Duration kOverloadMemory = 100ms;
 // A connection is no longer read once it has about 2,000 calls open, and these may all be one caller's.
 constexpr size_t kManyOpenCalls = 1000;
 constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors are left to it
+constexpr size_t kFilesPerThread = 3;
+constexpr size_t kFilesForViews = 8;  // and hot lists
 
 }  // namespace
 
@@ -69,9 +71,11 @@ Status Engine::StartThreads(const Security& security) {
                   .zone = options_.cluster.zone,
                   .thread = thread,
                   .most_connections = OpenFileLimit() / kFilesPerConnection / options_.threads,
+                  .usual_in_process = OpenFileLimit() / kFilesPerConnection,
                   .most_in_process = OpenFileLimit() - (OpenFileLimit() / kFilesPerConnection),
                   .most_in_need =
                       (kFilesPerConnection - 1) * OpenFileLimit() / kFilesPerConnection / options_.threads,
+                  .other_files = kFilesPerThread + (thread == 0 ? kFilesForViews : 0),
                   .all_lanes = is_busy(),
                   .in_router = is_router()},
         .security = security,

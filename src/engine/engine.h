@@ -92,6 +92,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
   void Enqueue(PendingLookup lookup) override;
   void OnSlowLookup(const std::string& trace) override;
+  SharedBudget& budget() override { return *options_.budget; }
   bool OthersWait(Time now) const override;
 
   void MakeCancellable(PendingLookup& lookup);

@@ -4,6 +4,7 @@
 
 #include "calls/call_explainer.h"
 #include "calls/delay_text.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -69,8 +70,9 @@ Status WhyUnanswered(const PendingBatch& batch, const Call& call, Time now) {
   // One router's word that a shard is out of reach says more than the wait for the next router.
   const bool lacks_shard = call.is_routed() && ended.code() == Code::kDeadlineExceeded &&
                            HedgedCaller::LastRefusalOf(call) == Code::kUnavailable;
+  const bool is_for_the_client = ended.reason() == kShardIsSilent || ended.reason() == kShardIsBeingDialled;
   return Status(lacks_shard ? Code::kUnavailable : ended.code(), account.empty() ? ended.message() : account,
-                ended.reason())
+                is_for_the_client ? Reason::kNone : ended.reason())
       .Within(Whom(call));
 }
 

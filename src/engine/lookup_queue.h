@@ -20,7 +20,8 @@ namespace sheaf {
 //    window. No lookup waits for company for over a fifth of its time. With one queue for all threads, a
 //    batch fills as many times faster as there are threads.
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
-//    with each lookup that uses nearly all its time, and grows with each that does not.
+//    with each lookup that uses nearly all its time, and grows with each that does not. One that only waits
+//    for silent servers leaves it early (PendingBatch::StepAside).
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
 // 4. Queues that share a budget take turns at it.
 class LookupQueue {

@@ -111,14 +111,14 @@ void ParkedLookups::Review(const Routes& routes, Time now, Answers& answered) {
   }
 }
 
-// A pause of this process, or of its directory's thread, shows nothing about the version.
+// A pause of this process, or of its directory's thread, shows nothing about the version. A round trip
+// counts, unless it lasts until the reader IsUnanswered().
 Duration ParkedLookups::TakeStall(Time now) {
   const Duration stall = std::max<Duration>(now - counts_until_, 0ns);
   counts_until_ += stall;
-  if (views_.currency().HasHeardSince(heard_at_)) {
-    heard_at_ = now;
-    counts_until_ = now + kMostWaitPerAnswer;
-  }
+  const bool has_heard = views_.currency().HasHeardSince(heard_at_);
+  if (has_heard) heard_at_ = now;
+  if (has_heard || views_.currency().unanswered_since() != kNever) counts_until_ = now + kMostWaitPerAnswer;
   return stall;
 }
 

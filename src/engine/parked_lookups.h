@@ -23,7 +23,7 @@ class ParkedLookups {
 
  private:
   void Seek(Time now);
-  // How much of the time since the last call did not count, since no answers came.
+  // How much of the time since the last call did not count, since no server answered or was being asked.
   Duration TakeStall(Time now);
 
   ViewSource& views_;
@@ -31,7 +31,7 @@ class ParkedLookups {
   size_t parked_ids_ = 0;
   Time review_at_ = kNever;
   Time heard_at_;      // when it last noticed an answer
-  Time counts_until_;  // unless it notices another
+  Time counts_until_;  // unless it notices another, or a request
 };
 
 }  // namespace sheaf

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <ranges>
 
 #include "model/call_cost.h"
 
@@ -17,6 +18,8 @@ constexpr int kReviewsToGiveUpExcess = 10;
 constexpr size_t kCallBytesPerBatch = size_t{16} << 10;
 
 std::atomic<size_t> connections_wanted_in_process = 0;
+std::atomic<size_t> usual_connections_in_process = 0;
+std::atomic<size_t> other_files_in_process = 0;
 
 bool HasTables(const Manifest& manifest, Group group) {
   return std::ranges::count(manifest.tables, group == Group::kLaned, &TableEntry::laned) > 0;
@@ -38,9 +41,15 @@ std::span<const PeerId> ReplicasAmong(const Candidates& candidates, const Versio
 PathChooser::PathChooser(HedgedCaller& caller, Options options)
     : caller_(caller),
       options_(std::move(options)),
-      steering_({options_.path == LookupPath::kAuto, options_.all_lanes, options_.thread}) {}
+      steering_({options_.path == LookupPath::kAuto, options_.all_lanes, options_.thread}) {
+  other_files_in_process += options_.other_files;
+}
 
-PathChooser::~PathChooser() { connections_wanted_in_process -= connections_wanted_; }
+PathChooser::~PathChooser() {
+  connections_wanted_in_process -= connections_wanted_;
+  usual_connections_in_process -= usual_connections_;
+  other_files_in_process -= options_.other_files;
+}
 
 PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uint32_t lane) {
   const Placement placement(plan, {.laned = group == Group::kLaned});
@@ -113,14 +122,41 @@ size_t PathChooser::ConnectionsFor(const VersionRoutes& version, Group group) co
 }
 
 bool PathChooser::IsAffordable(const VersionRoutes& version, Group group) const {
-  return ConnectionsFor(version, group) <= options_.most_connections;
+  const size_t needed = ConnectionsFor(version, group);
+  return needed <= options_.most_connections &&
+         usual_connections_in_process - usual_connections_ + needed <= options_.usual_in_process;
+}
+
+size_t PathChooser::RoomInProcess() const {
+  return options_.most_in_process - std::min(other_files_in_process.load(), options_.most_in_process / 2);
+}
+
+std::optional<size_t> PathChooser::Ration() const {
+  if (options_.in_router || nodes_wanted_ == 0) return std::nullopt;
+  const size_t room = RoomInProcess();
+  const bool is_too_much = nodes_wanted_ > options_.most_in_need || connections_wanted_in_process > room;
+  return is_too_much ? std::optional(room) : std::nullopt;
+}
+
+void PathChooser::CountInProcess(size_t nodes_wanted) {
+  size_t usual = 0;
+  for (const auto& [identity, known] : known_) {
+    size_t own = 0;
+    for (const Group group : kGroups)
+      own += known.called_directly[group] ? ConnectionsFor(*known.version, group) : 0;
+    usual = std::max(usual, own);
+  }
+  nodes_wanted_ = nodes_wanted;
+  const size_t all = nodes_wanted + std::min(connected_routers_, routers_.size());
+  connections_wanted_in_process += all - std::exchange(connections_wanted_, all);
+  usual_connections_in_process += usual - std::exchange(usual_connections_, usual);
 }
 
 void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
   if (steering_.MayDetour(now) == wants_all_groups_) return;
   const size_t more = ConnectionsFor(version, Group::kWide);
   const bool affordable =
-      IsAffordable(version, Group::kWide) && connections_wanted_in_process + more <= options_.most_in_process;
+      more <= options_.most_connections && connections_wanted_in_process + more <= RoomInProcess();
   if (!wants_all_groups_ && !affordable) return;
   wants_all_groups_ = !wants_all_groups_;
   wanted_changed_ = true;
@@ -270,7 +306,12 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
 
 void PathChooser::Review(Time now) {
   next_review_ = now + kExcessReviewInterval;
-  reviews_with_routers_ = AnyRouterIsUsable(now) ? reviews_with_routers_ + 1 : 0;
+  const bool has_excess = std::ranges::any_of(known_ | std::views::values, [&](const Known& known) {
+    return std::ranges::any_of(kGroups, [&](Group group) {
+      return known.called_directly[group] && !IsAffordable(*known.version, group);
+    });
+  });
+  reviews_with_routers_ = has_excess && AnyRouterIsUsable(now) ? reviews_with_routers_ + 1 : 0;
   if (reviews_with_routers_ < kReviewsToGiveUpExcess) return;
   reviews_with_routers_ = 0;
   for (auto& [identity, known] : known_) {
@@ -280,18 +321,15 @@ void PathChooser::Review(Time now) {
 }
 
 std::optional<Links::Wanted> PathChooser::TakeWanted() {
-  wanted_changed_ |= steering_.TakeLaneChange();
+  wanted_changed_ |= steering_.TakeLaneChange() || Ration() != ration_;
   if (!std::exchange(wanted_changed_, false)) return std::nullopt;
   Links::Wanted wanted{.some = routers_, .enough = connected_routers_};
   std::vector<PeerId> sparse;
-  has_excess_ = false;
   for (const auto& [identity, known] : known_) {
     const Plan& plan = known.version->manifest().plan;
     for (const Group group : kGroups) {
       const bool for_detour = wants_all_groups_ && HasTables(known.version->manifest(), group);
       if (!known.called_directly[group] && !for_detour) continue;
-      has_excess_ |=
-          known.called_directly[group] && !routers_.empty() && !IsAffordable(*known.version, group);
       const bool is_fallback = !for_detour && IsSparse(plan, group == Group::kLaned);
       std::vector<PeerId>& nodes = is_fallback ? sparse : wanted.all;
       for (uint32_t back = 0;
@@ -314,10 +352,8 @@ std::optional<Links::Wanted> PathChooser::TakeWanted() {
   std::ranges::set_difference(sparse, wanted.all, std::back_inserter(wanted.fallbacks));
   wanted.all.insert(wanted.all.end(), wanted.fallbacks.begin(), wanted.fallbacks.end());
   std::ranges::sort(wanted.all);
-  connections_wanted_in_process += wanted.all.size() - std::exchange(connections_wanted_, wanted.all.size());
-  const bool is_too_much = wanted.all.size() > options_.most_in_need ||
-                           (has_excess_ && connections_wanted_in_process > options_.most_in_process);
-  if (is_too_much && !options_.in_router) wanted.ration = options_.most_in_process;
+  CountInProcess(wanted.all.size());
+  wanted.ration = ration_ = Ration();
   return wanted;
 }
 

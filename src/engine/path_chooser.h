@@ -36,12 +36,13 @@ class PathChooser {
     std::string zone;
     size_t thread = 0;
     size_t most_connections = SIZE_MAX;  // that it opens only because that is cheaper than routers
-    size_t most_in_process = SIZE_MAX;   // that all of the process's choosers may want, for a detour to begin
-    size_t most_in_need =
-        SIZE_MAX;            // with no router; beyond that, a node is dialled only when a call needs it
-    bool all_lanes = false;  // a busy engine uses them in turn; a quiet one keeps to one
-    bool in_router = false;  // whose callers have other routers to turn to
-    double row_weight = 1;   // above 1 where small rows stand for larger ones, as in a simulation
+    size_t usual_in_process = SIZE_MAX;  // likewise, of all the process's choosers together
+    size_t most_in_process = SIZE_MAX;   // Beyond that, a node is dialled only when a call needs it.
+    size_t most_in_need = SIZE_MAX;      // Likewise of its own.
+    size_t other_files = 0;              // its thread's other descriptors, which count in most_in_process
+    bool all_lanes = false;              // a busy engine uses them in turn; a quiet one keeps to one
+    bool in_router = false;              // whose callers have other routers to turn to
+    double row_weight = 1;               // above 1 where small rows stand for larger ones, as in a simulation
   };
 
   // From worst to best.
@@ -80,9 +81,13 @@ class PathChooser {
   // When a batch could be called directly, if the steering asks for a detour.
   Reach ReachOfDetour(const VersionRoutes& version, const ByGroup<Demand>& demand, Time now);
 
-  // Gives up the connections that it cannot afford, once routers have been serving for a while.
+  // Gives up the connections that it cannot afford, once routers have been serving for a while. Other threads
+  // change what it can afford, so an idle one is reviewed too.
   void Review(Time now);
-  Time review_at() const { return has_excess_ ? next_review_ : kNever; }
+  Time review_at() const {
+    const bool is_limited = options_.most_connections != SIZE_MAX && !options_.in_router;
+    return is_limited && nodes_wanted_ > 0 ? next_review_ : kNever;
+  }
 
   // If that has changed since it was last asked.
   std::optional<Links::Wanted> TakeWanted();
@@ -112,6 +117,10 @@ class PathChooser {
   enum class Survivors : uint8_t { kIgnored, kCount };
   Reach ReachOf(const VersionRoutes& version, ShardRange shards, Survivors survivors, Time now);
   bool IsAffordable(const VersionRoutes& version, Group group) const;
+  // How many connections all of the process's choosers may have.
+  size_t RoomInProcess() const;
+  std::optional<size_t> Ration() const;
+  void CountInProcess(size_t nodes_wanted);
   void Want(const VersionRoutes& version, Group group);
 
   HedgedCaller& caller_;
@@ -123,9 +132,11 @@ class PathChooser {
   size_t connected_routers_ = 0;
   ByGroup<int> paid_lately_{};  // batches for which direct calls would have paid, less those for which not
   bool wants_all_groups_ = false;
-  size_t connections_wanted_ = 0;
+  size_t nodes_wanted_ = 0;
+  size_t connections_wanted_ = 0;  // routers too
+  size_t usual_connections_ = 0;   // to the groups that it calls directly, and not for a detour
+  std::optional<size_t> ration_;
   bool wanted_changed_ = false;
-  bool has_excess_ = false;  // it calls a group directly that is not affordable, though there are routers
   int reviews_with_routers_ = 0;  // in a row
   Time next_review_;
 };

@@ -72,17 +72,12 @@ void PendingBatch::Plan(size_t router_turn, Duration patience, Time now) {
   started_ = now;
   opinions_before_ = context_.opinions.asked();
   review_at_ = std::min(earliest_deadline_, now + kFirstReview);
-  // With no node in reach, all may have stopped for a restore, which no lease outlasts.
-  if (need_ == Need::kNothing && context_.caller.IsAnyConnected()) {
-    word_ = Word::kGiven;
-  } else {
-    const bool needs_no_question =
-        entries_.size() == 1 && !calls_.empty() && (flags_ & ShardCallHeader::kAllowPartial) == 0;
-    if (!needs_no_question) review_at_ = std::min(review_at_, now + QuestionInterval());
-    const auto shard =
-        calls_.empty() ? context_.paths.ChooseAny(version(), path_.lane, {}, now) : std::nullopt;
-    if (shard) Ask(AddQuestion(*shard), now);
-  }
+  const bool needs_no_question =
+      !calls_.empty() &&
+      (need_ == Need::kAnyReply || (entries_.size() == 1 && (flags_ & ShardCallHeader::kAllowPartial) == 0));
+  if (!needs_no_question) review_at_ = std::min(review_at_, now + QuestionInterval());
+  const auto shard = calls_.empty() ? context_.paths.ChooseAny(version(), path_.lane, {}, now) : std::nullopt;
+  if (shard) Ask(AddQuestion(*shard), now);
   has_news_ = (calls_.empty() && questions_.empty()) || members_ < entries_.size();
 }
 
@@ -116,6 +111,35 @@ void PendingBatch::GiveWay(bool others_wait) {
     call.gives_way = others_wait || allows_partial;
     call.awaits_first_dials = !is_in_the_way && !context_.paths.in_router();
   }
+}
+
+bool PendingBatch::AwaitsOnlySilence(Time now) const {
+  const HedgedCaller& caller = context_.caller;
+  const auto is_silent = [&](std::span<const PeerId> peers) { return caller.AreSilent(peers, 0ns, now); };
+  const auto is_being_served = [&](const Call& call) {
+    if (!call.is_open() || caller.IsOutOfReach(call) || is_silent(call.usual_candidates())) return false;
+    // Routers most likely wait for the same shard.
+    return !call.is_routed() ||
+           std::ranges::none_of(candidates_->by_shard, [&](std::span<const PeerId> peers) {
+             return is_silent(peers.first(peers.size() - candidates_->last_resorts));
+           });
+  };
+  return unstarted_.empty() && !has_all_replies() && !AnyCall(is_being_served);
+}
+
+size_t PendingBatch::StepAside(SharedBudget& budget, Time now) {
+  if (aside_ || !AwaitsOnlySilence(now)) return 0;
+  size_t admitted = 0;
+  size_t replies = 0;
+  for (const Entry& entry : entries_) admitted += entry.lookup.done ? entry.lookup.admitted_bytes : 0;
+  for (const Call& call : calls_) replies += call.reply_bytes;
+  if (admitted == 0) return 0;
+  if (!aside_.emplace(budget, std::max(admitted, replies)).has_room()) {
+    aside_.reset();
+    return 0;
+  }
+  for (Entry& entry : entries_) entry.lookup.admitted_bytes = 0;
+  return admitted;
 }
 
 void PendingBatch::Start(Call& call, Time now) {
@@ -170,6 +194,7 @@ void PendingBatch::HearOfNewer(const ShardReplyHeader& reply, PeerId teller) con
 
 void PendingBatch::Call::OnRefused(const Status& refusal, Health health, PeerId peer) {
   if (TellsOfRemoval(refusal, health)) owner_.recovery().OnRemoved(refusal, peer);
+  if (refusal.reason() == kShardIsSilent) owner_.recovery().OnRouterAwaitsASilentShard();
 }
 
 void PendingBatch::OnEnd(Call& call, const Status& ended) {

@@ -11,6 +11,7 @@
 #include "batch/batch.h"
 #include "calls/hedged_caller.h"
 #include "engine/path_chooser.h"
+#include "engine/shared_budget.h"
 #include "engine/view_source.h"
 
 namespace sheaf {
@@ -116,6 +117,9 @@ class PendingBatch {
   // While others wait, no call does for a shard that has long been silent. With kAllowPartial none ever does.
   // A client's calls wait for first dials all the same, unless that holds up other lookups or rows.
   void GiveWay(bool others_wait);
+  // If it only waits for servers that give no sign of life, it is no load, and moves to the budget's room for
+  // such. Returns what its lookups then cease to count for in the queue's limit.
+  size_t StepAside(SharedBudget& budget, Time now);
   void NoteWordGiven() { word_ = Word::kGiven; }
   void NoteNews() { has_news_ = true; }
   // The next is at `when`, or at the earliest deadline of the lookups that are left.
@@ -155,6 +159,7 @@ class PendingBatch {
 
  private:
   void Address(Call& call, size_t router_turn);
+  bool AwaitsOnlySilence(Time now) const;
   void Start(Call& call, Time now);
   Status OnReply(Call& call, Frame& reply, PeerId peer);
   void HearOfNewer(const ShardReplyHeader& reply, PeerId teller) const;
@@ -168,7 +173,7 @@ class PendingBatch {
   size_t waiting_ = 0;
   Time earliest_deadline_ = kNever;
   Time latest_deadline_;
-  Need need_ = Need::kNothing;  // the most that a lookup has
+  Need need_ = Need::kAnyReply;  // the most that a lookup has
   Word word_ = Word::kNone;
 
   BatchPath path_;
@@ -187,6 +192,7 @@ class PendingBatch {
   uint64_t opinions_before_ = 0;
   Time review_at_;
   bool has_news_ = false;
+  std::optional<SharedBudget::Aside> aside_;
   std::unique_ptr<Recovery> recovery_;
 };
 

@@ -4,6 +4,7 @@
 
 #include "batch/denial.h"
 #include "engine/explanations.h"
+#include "model/refusals.h"
 
 namespace sheaf {
 namespace {
@@ -81,7 +82,9 @@ Reach Recovery::WayRoundRouters(Time now) {
     steering.OnRouterHasVersion(version);
   const bool are_behind =
       RoutersLackTheVersion() && steering.OnRoutersLackVersion(version, batch_.started(), now);
-  if (!are_behind && !RoutersLackAShard(now)) return Reach::kNone;
+  const bool failed_trial = now >= EndOfTrial() &&
+                            context_.paths.ReachOfDetour(version, batch_.rows().demand(), now) == Reach::kNow;
+  if (!are_behind && !failed_trial && !RoutersLackAShard(now)) return Reach::kNone;
   steering.OnRoutersLackShard(now);
   const Reach reach = context_.paths.ReachOfDetour(version, batch_.rows().demand(), now);
   // Its next question goes to a node anyway.
@@ -94,7 +97,7 @@ Reach Recovery::WayRoundRouters(Time now) {
 
 bool Recovery::ShouldPlanAgain(Time now) {
   const bool router_lacks_shard = (batch_.flags() & ShardCallHeader::kAllowPartial) == 0 &&
-                                  WasRefused(/*routed=*/true, Code::kUnavailable);
+                                  (router_awaits_a_shard_ || WasRefused(/*routed=*/true, Code::kUnavailable));
   if (router_lacks_shard) context_.paths.steering().OnRouterFailedACall(now);
   if (now >= batch_.earliest_deadline()) return false;  // that lookup is owed its reason
   if ((router_lacks_shard && batch_.waiting() > 1) || CallsRoutersThatMoved()) return true;
@@ -115,8 +118,9 @@ void Recovery::Settle(Time now, Answers& answered) {
     if (AnswerPtr answer = AnswerOf(entry, now)) batch_.Give(entry, std::move(answer), now, answered);
   }
   const Duration waited = awaits_nodes_ ? 0ns : now - batch_.started();
-  batch_.EndReview(std::min(now + std::clamp(waited, PendingBatch::kFirstReview, kLongestReviewInterval),
-                            inquiry_.NextStepAt(now)));
+  const Time end_of_trial = EndOfTrial();
+  batch_.EndReview(std::min({now + std::clamp(waited, PendingBatch::kFirstReview, kLongestReviewInterval),
+                             inquiry_.NextStepAt(now), end_of_trial > now ? end_of_trial : kNever}));
 }
 
 AnswerPtr Recovery::AnswerOf(const PendingBatch::Entry& entry, Time now) {
@@ -143,13 +147,36 @@ AnswerPtr Recovery::AnswerOf(const PendingBatch::Entry& entry, Time now) {
   }
   if (lacking != nullptr && lacking->is_open() && has_time) return nullptr;
   const bool may_be_partial = lookup.request.allow_partial && (has_word || !lookup.relayed);
-  if (lacking != nullptr && !may_be_partial) return fail(WhyUnanswered(batch_, *lacking, now));
+  if (lacking != nullptr && !may_be_partial)
+    return fail(lookup.relayed ? WhyUnrelayed(*lacking, now) : WhyUnanswered(batch_, *lacking, now));
   if (has_word) return batch_.rows().AnswerOf(entry.member);
   if (lacking != nullptr && batch_.word() == Word::kNone) return batch_.rows().EmptyAnswerOf(entry.member);
   return fail(WhyUnconfirmed(batch_, now));
 }
 
+Status Recovery::WhyUnrelayed(const Call& call, Time now) const {
+  Status why = WhyUnanswered(batch_, call, now);
+  const std::span replicas = call.usual_candidates();
+  if (why.code() == Code::kUnavailable && context_.caller.IsOutOfReach(call) &&
+      context_.caller.IsAnyInFirstDial(replicas))
+    return {why.code(), why.message(), kShardIsBeingDialled};
+  // If no shard has answered, the trouble may be the router's own.
+  if (why.code() == Code::kDeadlineExceeded &&
+      (batch_.calls().size() == 1 || batch_.AnyCall(&Call::is_answered)) &&
+      context_.caller.AreSilent(replicas, (now - batch_.started()) / 2, now))
+    return {why.code(), why.message(), kShardIsSilent};
+  return why;
+}
+
 // What is so
+
+Time Recovery::EndOfTrial() const {
+  const auto is_awaited = [](const Call& call) { return call.is_routed() && call.is_open(); };
+  if (!context_.paths.steering().AreRoutersOnTrial() || std::ranges::none_of(batch_.calls(), is_awaited))
+    return kNever;
+  return batch_.started() +
+         std::min((batch_.earliest_deadline() - batch_.started()) * 2 / 5, HedgedCaller::kSilence);
+}
 
 bool Recovery::AwaitsARouter() const {
   return batch_.AnyCall([&](const Call& call) {

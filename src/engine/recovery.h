@@ -30,6 +30,10 @@ class Recovery {
   Status OnReply(Call& call, const ShardReplyHeader& header, Frame& reply, PeerId peer);
   void OnRemoved(const Status& refusal, PeerId peer) { inquiry_.OnRemoved(refusal, peer); }
   void OnEnd(Call& call, const Status& ended);
+  void OnRouterAwaitsASilentShard() {
+    router_awaits_a_shard_ = true;
+    batch_.NoteNews();
+  }
 
   // Moves the lookups that have nothing more to wait for to `answered`. The rest wait for the batch's next
   // review, unless they are to start again.
@@ -55,7 +59,12 @@ class Recovery {
   // Null if it should wait.
   AnswerPtr AnswerOf(const PendingBatch::Entry& entry, Time now);
 
+  // What a router tells its client.
+  Status WhyUnrelayed(const Call& call, Time now) const;
+
   bool AwaitsARouter() const;
+  // When routers that are on trial have failed it, or kNever.
+  Time EndOfTrial() const;
   // Whether no router in reach had all the rows of some call, or it has failed because one had not.
   bool RoutersLackAShard(Time now) const;
   // Likewise for the version or its model, and of questions too.
@@ -72,7 +81,8 @@ class Recovery {
   Inquiry inquiry_;
   std::map<uint32_t, Part> parts_;      // by call
   std::vector<LostShard> lost_shards_;  // since the last review
-  bool awaits_nodes_ = false;           // connections are being made that would let it start again
+  bool router_awaits_a_shard_ = false;
+  bool awaits_nodes_ = false;  // connections are being made that would let it start again
 };
 
 }  // namespace sheaf

@@ -14,6 +14,26 @@ namespace sheaf {
 class SharedBudget {
  public:
   static constexpr MemoryPart kBytes{.one_in = 8};
+  // For lookups that only wait for silent servers. They are no load, but hold the other shards' replies.
+  static constexpr MemoryPart kAside{.most_bytes = size_t{128} << 20, .one_in = 16};
+
+  // Counts against kAside for as long as it lives, which should be a moment unless it has_room().
+  class Aside {
+   public:
+    Aside(SharedBudget& budget, size_t bytes) : budget_(budget), bytes_(bytes) {
+      has_room_ = (budget_.bytes_aside_ += bytes_) <= kAside.bytes();
+    }
+    Aside(const Aside&) = delete;
+    Aside& operator=(const Aside&) = delete;
+    ~Aside() { budget_.bytes_aside_ -= bytes_; }
+
+    bool has_room() const { return has_room_; }
+
+   private:
+    SharedBudget& budget_;
+    const size_t bytes_;
+    bool has_room_;
+  };
 
   // Whether a user that holds `own_bytes` may take more. If not, it has a place in line, and must ask again
   // soon or Leave(). A lone user is left to limit itself.
@@ -41,6 +61,7 @@ class SharedBudget {
 
  private:
   std::atomic<size_t> bytes_ = 0;
+  std::atomic<size_t> bytes_aside_ = 0;
   std::atomic<bool> has_line_ = false;  // written under mutex_
   std::mutex mutex_;
   std::deque<const void*> line_;  // guarded by mutex_

@@ -89,7 +89,10 @@ bool Steering::OnRoutersLackVersion(const VersionRoutes& version, Time asked, Ti
   return now - since >= kLongestRouterLag;
 }
 
-void Steering::OnRouterFailedACall(Time now) { separate_until_ = now + kSeparationTime; }
+void Steering::OnRouterFailedACall(Time now) {
+  separate_until_ = now + kSeparationTime;
+  if (detour_) detour_->PutRoutersOnTrial();
+}
 
 void Steering::OnOverLimit(const Status& refusal, Time now) {
   limited_until_ = now + kPauseOverLimit;

@@ -57,6 +57,7 @@ class Steering {
   bool GathersOn(uint32_t shard) const;
   bool MayDetour(Time now) const { return detour_ && detour_->NeedsShards(now); }
   bool IsOnDetour(Time now) const { return detour_ && detour_->IsTaken(now); }
+  bool AreRoutersOnTrial() const { return detour_ && detour_->AreRoutersOnTrial(); }
   bool KeepsLookupsApart(Time now) const { return now < separate_until_; }
   // Null unless lookups are to fail with it.
   const Status* OverLimit(Time now) const { return now < limited_until_ ? &over_limit_ : nullptr; }

@@ -20,6 +20,11 @@ Status UnservedModelError();
 Status OverLimitError(std::string_view caller, uint64_t ids_per_s);
 inline bool IsOverLimit(const Status& status) { return status.reason() == Reason::kOverLimit; }
 
+// What a router tells a client of the shard that it lacks. No program is given these, so they count from the
+// top of the four bits.
+inline constexpr Reason kShardIsSilent{15};        // kDeadlineExceeded: its replicas are not merely late
+inline constexpr Reason kShardIsBeingDialled{14};  // kUnavailable: for the first time
+
 // Peers below this level neither send a Reason nor expect one.
 inline constexpr uint32_t kFirstLevelWithReasons = 4;
 // What such a server meant by its refusal.

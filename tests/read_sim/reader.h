@@ -52,6 +52,7 @@ class Reader final : private HedgedCaller::Transport, private BatchRunner::Host 
   Status FailureOf(PeerId peer) const override;
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
+  SharedBudget& budget() override { return *budget_; }
   void Enqueue(PendingLookup lookup) override { Submit(std::move(lookup)); }
 
   Time now() const { return process_.machine->now(); }
@@ -85,7 +86,8 @@ class Reader final : private HedgedCaller::Transport, private BatchRunner::Host 
   Time tick_at_ = kNever;
 
   Views views_;
-  LookupQueue queue_{1};
+  const std::shared_ptr<SharedBudget> budget_ = std::make_shared<SharedBudget>();
+  LookupQueue queue_{1, budget_};
   HedgedCaller caller_;
   PathChooser paths_;
   BatchRunner runner_;
