@@ -43,11 +43,31 @@ that wrote them. No file may have been last written before another was changed o
 | Only the catalog remembers files | It never sees a save that was refused, so ranks that fail in turn pass. |
 | A seal that only adds files continues the save | Parts with new names join the old ones. |
 | One number for each file | A rank that is retried, and writes the same bytes, would spoil a sound save. So would a copy that is sealed again. |
-| Two numbers for each file, judged by the publish | **Chosen.** `RandomSavesTest` compares it with a model, over five saves in each layout. |
+| Two numbers for each file, judged by the publish | **Chosen.** `RandomSavesTest` compares it with a model, over seven saves in each layout. `test_saves.py` has the table of histories. |
 
 Two ranks that fail in turn leave the same folder and seals as two that each seal after their own file. The manual has the job seal once, so both are refused.
 
-A delta's table of which nothing was rewritten is of one save. [The catalog](bugs/leftover-delta-sent-again.md) shows whether that was sent before.
+### Evidence in place of names
+
+That rule then gained guesses, and model testers found about 25 faults in them. Each guess stood in for a fact that some part of the system has.
+
+| Question | The guess, now deleted | The evidence |
+|---|---|---|
+| Which files are the other parts of a draft? | Those whose paths differ in a writer's number, by a list of words. It refused `node0` beside `node1` and `100/` beside `200/`, and missed `east` beside `west`. | The parts that are sent. Each tells the controller its tables' saves, and those that share a seal are compared. |
+| Is a delta that was not rewritten a leftover? | For a draft, yes if anything else in its seal is newer. Otherwise, only if it is among the last four. | It can do harm only if its table has had newer rows. A table's record has the time of its newest, and the seal has the delta's. |
+| Are new times those of a copy? | Yes, if no byte is new. | The list records its own time, which such a copy loses too. |
+| Were IDs that have their old time written? | Yes, if the file is named like IDs and was born again. That served new rows under old IDs, after a table's folder was restored. | None, so they count as kept. |
+| Is `k=v` a partition or a writer's folder? | A partition, unless its words or value suggest a writer. | None. Only those by time may stay, and the caller can name others. |
+| Is another tool's list of the last save? | Always. | Only if data was added after it. If it contradicts a file, the seal is refused. |
+
+| Option that lost, on paper | Why |
+|---|---|
+| A part's fellows are its namesakes one step away in the seal | The nearest may be another table or another step, so it guesses again. |
+| Refuse only the part that shows the mixture | If the stale part came first, sealing again and resending the other would pass. So the draft is discarded. |
+| Refuse every delta that a later seal found unchanged | It stops a retried job, and a queue of deltas below one seal. |
+| Date every change by its publish | It stops that queue too. A rebuild is still dated so, since it may go back to an old save on purpose. |
+| Use those times for markers too, and forget the last four deltas | A trainer writes one delta while the one before is published, and marks it afterwards. |
+| A first seal excuses a pause or an early marker | A folder whose job removed the old seal, or never had one, would lose its only guard. |
 
 A marker that came after the previous seal and before all of this save's files gets no time, so a publish goes by the one that it has then.
 
@@ -59,6 +79,7 @@ Every seal in or below PATH binds. So does one above it that lists anything in P
 
 - A sparse file needs `--as-is`, even if it will not be read.
 - A seal no longer shows that a table with fewer files and rows is whole. A smaller job, and a job whose last rank wrote nothing, seal the same folder. The first needs `--allow-shrink` once, or totals in its names.
-- A trainer that rewrites or adds only some parts of a sealed table needs `--as-is`, as does one that seals a delta after each table. One that keeps its `ids.npy` needs `--skip ids.npy:time`.
+- A trainer that rewrites or adds only some parts of a sealed table needs `--as-is`, as does one that seals a delta after each table. One that keeps its `ids.npy`, or copies it in with its time, needs `--skip ids.npy:time`.
+- A draft of two saves is refused only after its parts' upload, and only by a controller of this release.
 - A job that moves from sealing its save to sealing each table needs `--skip SHA256SUMS` once.
-- The list is about twice as long. The catalog has 2 to 4 more bytes for each table.
+- The list is about twice as long. The catalog has 10 to 12 more bytes for each table, and 12 for each part of an open draft. A part of a reused folder adds about 35, and 2 for each table.

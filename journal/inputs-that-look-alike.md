@@ -9,7 +9,8 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 |---|---|---|---|
 | A first save | A trainer saves `user/vectors.npy`, whose row i is ID i. | It dies before `ids.npy`. No table came before. A lost last part and a mixed copy are alike. | A later save is held to this one, now also through a rollback, a new type and a model's later publishes. |
 | A leftover part | Rank 1 ends an hour before rank 0, and the job writes `_SUCCESS`. | Rank 1's file is from the job of an hour ago, and today's rank 1 wrote nothing. | [The previous seal shows it](exact-seals.md), unless the job removed that. |
-| A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | A seal, a retry key or `--base`. A model tester refuted this pair for a delta that was sent before, so [the catalog remembers the last four](bugs/leftover-delta-sent-again.md). |
+| A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | [Seals show it](bugs/sent-delta-is-forgotten.md). So may a retry key or `--base`. A model tester refuted this pair for a delta that was sent before, so [the catalog remembers the last four](bugs/leftover-delta-sent-again.md). |
+| A copy that is sealed again | A job copies a sealed folder, saves over all of it, and seals. One table has new rows. | The copy damages that table, and is sealed. All times are new. | [Times that were kept, or another tool's list](bugs/seal-replaces-contradicted-list.md). |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
 | A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |
@@ -18,6 +19,20 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | A trace through another thread | A model multiplies by a constant NumPy array. | Another thread copied looked-up rows into that array before the trace. No call reaches Sheaf during it. | `sheaf.torch.Embeddings`. |
 | Unequal batches | Two users and two ads have the lengths `[1, 1, 1, 1]`. | One user and three ads have them too. | `batch_sizes`, which `sheaf.torch` lacks. Lengths that do not divide, and nested ones, are refused. |
 
-Three refusals of sound input are pairs too, and there the refusal is the lesser harm: [a slow copy](bugs/input-parallel-copy-refused.md),
-[totals across ranks' folders](bugs/input-counted-safetensors-in-ranks-refused.md), and [a key of the first release](bugs/old-key-other-rows.md).
+In the next pairs the refusal is the lesser harm, and [the manual](../docs/reference/input-files.md#reused-folders) has the flag. `test_saves.py` tries most of them, with and without it.
+
+| Sheaf sees | The sound run | The broken run |
+|---|---|---|
+| New vectors, and the previous seal's IDs | The IDs are fixed, and are left or [copied with their time](bugs/seal-refuses-copied-ids.md). | The job died before its IDs, perhaps in a restored folder. |
+| A new part beside the previous seal's | The table grows by parts. | The job has one more rank, and only that one wrote. |
+| An old `k=b` beside a new `k=a` | Each partition has its own job. | The writer b wrote nothing. |
+| A delta from before its table's last change, under a new seal | It waited, and is still wanted. | The job wrote no delta this time. |
+| [A sealed table that is gone](bugs/seal-refuses-pruned-folder.md) | It was removed on purpose. | A copy lost it. |
+| A file that another tool's list contradicts | The list is yesterday's. | It is today's, and the file is damaged. |
+| [A first seal of parts 40 minutes apart](bugs/first-seal-refuses-slow-save.md) | The save was slow. | The older is the last job's. |
+| [A first seal of a table that is newer than `_SUCCESS`](bugs/first-seal-refuses-table-after-marker.md) | An earlier step of the job wrote the marker. | An earlier job did, and this one died. |
+| [A part that is newer than its marker](bugs/input-parallel-copy-refused.md) | A copy was slow. | A later run rewrote it, and died. |
+| [`rank1/rows-1-of-2`](bugs/input-counted-safetensors-in-ranks-refused.md) | The total counts across ranks. | Each rank lost one of two files. |
+
+[A key of the first release](bugs/old-key-other-rows.md) is such a pair too.
 [A new mode on NFS](bugs/input-hard-link-fails-publish.md) would need a hash of the very bytes that are sent. [Credentials that expire](bugs/s3-credentials-expire.md) need a second source, which a promise rules out.

@@ -6,6 +6,6 @@
 
 **Fix.** A delta's part must be as new as all data in its seal, since nothing says which of that the other parts send.
 
-**Test.** `SealTest.ADeltasPartMustBeOfTheLastSave`.
+**Later.** [The controller compares the parts that are sent](../exact-seals.md#evidence-in-place-of-names), and no name matters.
 
-**Cost.** Such a part needs `--as-is` if dense weights were rewritten and sealed later.
+**Test.** The drafts with an idle rank in `test_saves.py`.

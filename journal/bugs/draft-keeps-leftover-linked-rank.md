@@ -6,4 +6,4 @@
 
 **Fix.** It uses the name under which the seal was found to list it.
 
-**Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.
+**Test.** `SealTest.TellsTheControllerWhichSavesMadeAPartsTables`.

@@ -6,4 +6,6 @@
 
 **Fix.** So does the last step of the part's own path.
 
-**Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.
+**Later.** [The controller compares the parts that are sent](../exact-seals.md#evidence-in-place-of-names), and no name matters.
+
+**Test.** The drafts with an idle rank in `test_saves.py`.

@@ -1,4 +1,4 @@
-# A draft refuses a frozen table that is named like a writer (open)
+# A draft refused a frozen table that was named like a writer
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `NamesAWriter` takes any name with a word such as `node`, `host` or `part` for a writer's, so the two tables count as one table's parts.
 
-**Test.** `test_a_draft_takes_a_frozen_table_that_is_named_after_a_node` is expected to fail.
+**Fix.** [The controller compares the parts that are sent](../exact-seals.md#evidence-in-place-of-names), and no name matters.
+
+**Test.** `a_draft_with_a_frozen_table_that_is_named_like_a_writer` in `test_saves.py`.

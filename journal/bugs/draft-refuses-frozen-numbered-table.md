@@ -6,4 +6,6 @@
 
 **Fix.** It ignores only those in a writer's name.
 
-**Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.
+**Later.** [The controller compares the parts that are sent](../exact-seals.md#evidence-in-place-of-names), and no name matters.
+
+**Test.** `a_draft_with_a_frozen_table_that_is_named_like_a_writer` in `test_saves.py`.

@@ -1,4 +1,4 @@
-# A draft refuses an older step whose folder is named by its number (open)
+# A draft refused an older step whose folder was named by its number
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `NamesAWriter` takes any number of up to five digits for a writer's, so the two steps count as ranks of one save.
 
-**Test.** `test_a_draft_takes_an_older_step_that_is_named_by_its_number` is expected to fail.
+**Fix.** [The controller compares the parts that are sent](../exact-seals.md#evidence-in-place-of-names), and no name matters.
+
+**Test.** `a_draft_of_an_older_step` in `test_saves.py`.

@@ -1,4 +1,4 @@
-# A slow save is refused though it is new and sealed (open)
+# A slow save is refused though it is new and sealed
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `CheckUnmarkedTables` now judges by the times that the seal recorded, and a first seal cannot tell a slow save from a reused folder.
 
-**Test.** `test_a_first_seal_vouches_for_a_slow_save` is expected to fail.
+**Outcome.** [A broken save leaves the same folder](../inputs-that-look-alike.md), so the refusal stays, and the manual has its flag.
+
+**Test.** `a_pause_between_parts` in `test_saves.py`.

@@ -1,4 +1,4 @@
-# A table that came after a marker is refused though the folder was then sealed (open)
+# A table that came after a marker is refused though the folder was then sealed
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `CheckMarker` now judges by the times that the seal recorded, which are those of a later run that died.
 
-**Test.** `test_a_first_seal_vouches_for_a_table_that_came_after_a_marker` is expected to fail.
+**Outcome.** [A broken save leaves the same folder](../inputs-that-look-alike.md), so the refusal stays, and the manual has its flag.
+
+**Test.** `a_table_after_the_marker` in `test_saves.py`.

@@ -4,7 +4,7 @@
 
 **Cause.** In a part's folder, tensor files are a series of their own, since one rank's checkpoint can span several.
 
-**Open.** The same files are left if each rank loses one of two, and the lost ones could hold the IDs or half of the rows. That takes two losses, but accepting it would be a wrong answer.
+**Outcome.** The same files are left if each rank loses one of two, and the lost ones could hold the IDs or half of the rows. That takes two losses, but accepting it would be a wrong answer.
 So the refusal, which had no way past, now names a flag: `--skip '*.safetensors:count'`. The total is then checked across the folders.
 
-**Test.** `test_a_flag_says_that_a_total_counts_across_folders_and_it_is_still_checked`. `test_a_total_of_tensor_files_may_count_across_folders` is expected to fail.
+**Test.** `test_a_flag_says_that_a_total_counts_across_folders_and_it_is_still_checked`.

@@ -1,4 +1,4 @@
-# A whole parallel download is refused without a flag (open)
+# A whole parallel download is refused without a flag
 
 Found by a model tester of the rules on input. A shard that was still in flight when the index arrived looks like one of a later run. The refusal said to touch
 the index, which a read-only mount does not allow. It now names a flag, and a matching `SHA256SUMS` makes that needless.
@@ -17,4 +17,4 @@ A second attempt looked for something else that could tell the two apart. Take a
 
 So content decides only where the writer recorded it. Otherwise accepting the copy means accepting the mixture, and a refusal is the lesser harm.
 
-Tests: `MarkersTest`, and `test_a_slow_parallel_copy_needs_no_flag`, which is expected to fail.
+**Test.** `MarkersTest`, and `test_a_slow_parallel_copy_needs_the_flag_that_its_refusal_names`.

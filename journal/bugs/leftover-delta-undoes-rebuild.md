@@ -6,6 +6,6 @@
 
 **Fix.** [A part is judged by its seal](draft-delta-keeps-leftover-rank.md). The flag is `--skip '*:time'`, as for other leftovers.
 
-**Test.** `SealTest.ADeltasPartMustBeOfTheLastSave`, and `test_a_delta_that_a_reused_folder_kept_undoes_no_rebuild`.
+**Later.** [A delta's time is compared with its table's](sent-delta-is-forgotten.md), in a draft too.
 
-**Left.** A draft's leftover delta in a folder where nothing else has changed.
+**Test.** The deltas in `test_saves.py`, and `test_a_delta_that_a_reused_folder_kept_undoes_no_rebuild`.

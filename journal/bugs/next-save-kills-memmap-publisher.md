@@ -4,8 +4,8 @@
 
 **Cause.** The map's own pages were handed to the writer.
 
-**Fix.** A read-only map's slices are read from its file, so a short file is an error.
+**Fix.** A read-only map's slices are [copied by the kernel](map-read-after-overlay-copy-up.md), so a short file is an error.
 
 **Test.** `test_a_map_is_read_from_its_file_which_may_be_emptied`.
 
-**Cost.** One more copy of each chunk. A writable or copy-on-write map may differ from its file, and is still read as memory.
+**Cost.** Each chunk is copied. A writable map is still read as memory.

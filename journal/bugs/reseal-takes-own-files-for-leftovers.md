@@ -6,4 +6,4 @@
 
 **Fix.** [One rule](../exact-seals.md#what-a-reused-folder-kept), which compares only the files that are published together. We had thought that a next save with no delta looks the same. But that delta was sent before, and [the catalog knows it](leftover-delta-sent-again.md).
 
-**Test.** `test_a_delta_may_be_sealed_again_after_another_file_was_rewritten`.
+**Test.** `a delta beside later weights` in `test_saves.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** A part's files are compared with those in the same seal whose paths differ only in a writer's number.
 
-**Test.** `SealTest.ARanksPartMustBeAsNewAsTheOtherRanks`.
+**Later.** [The controller compares the parts that are sent](../exact-seals.md#evidence-in-place-of-names), and no name matters. Ranks that each seal only their own folder still cannot be compared.
 
-**Left.** Ranks that each seal only their own folder, or whose folders differ in letters.
+**Test.** The drafts with an idle rank in `test_saves.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** One that is named for a writer, or whose value is a small number and no time, may not. Sharing that test with the rules on pauses failed `test_other_partitions_do_not_hide_it`, so they keep their own.
 
-**Test.** `test_only_a_partition_that_is_no_writers_may_stay_frozen`.
+**Later.** `box=a` still looked like `land=fr`. Now only a partition by time may stay, unless the caller gives `land:time`.
 
-**Left.** Writers' folders with names, such as `box=a`, look like `land=fr`.
+**Test.** `test_only_a_partition_that_is_no_writers_may_stay_frozen`, and `test_only_the_caller_knows_whether_other_partitions_are_writers`.

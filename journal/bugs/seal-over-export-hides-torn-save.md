@@ -6,4 +6,6 @@
 
 **Fix.** Any whole list gives it. A file that such a list lacks is no news, since it may leave files out.
 
-**Test.** `SealTest.AnotherKindOfListShowsWhatWasKeptToo`.
+**Later.** Over another tool's list, [the seal itself is refused](seal-replaces-contradicted-list.md).
+
+**Test.** `SealTest.AnExportsListShowsWhatWasKeptToo`.

@@ -6,6 +6,6 @@
 
 **Fix.** A file of IDs that was born after the earlier seal was written, unless that seal is a copy too.
 
-**Test.** `SealTest.AFileThatIsCopiedInWithItsTimeWasWritten`.
+**Undone.** It let new rows pass under old IDs, if a table's folder was restored and the next save died before its IDs. The older bug was only a refusal, which names `--skip ids.npy:time`.
 
-**Left.** IDs that are copied with their time over the old file, or where births are not recorded, need `--skip ids.npy:time`.
+**Test.** `SealTest.AFileThatIsRestoredWithItsTimeWasNotWritten`.

@@ -1,4 +1,4 @@
-# A delta with a list of only some files is refused after its first seal (open)
+# A delta with a list of only some files was refused after its first seal
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `CompareWithEarlierList` leaves a file that a plain list omits as written in the new save, and a delta is judged by when its files were written.
 
-**Test.** `test_a_delta_with_a_list_of_some_files_may_be_sealed` is expected to fail.
+**Fix.** Another tool's list ends a save only if data was added after it.
+
+**Test.** `a_delta_with_a_list_of_some_files` in `test_saves.py`.

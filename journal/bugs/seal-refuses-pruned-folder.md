@@ -1,4 +1,4 @@
-# A folder cannot be sealed again after a table is removed on purpose (open)
+# A folder cannot be sealed again after a table is removed on purpose
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,6 @@
 
 **Cause.** `CheckHasLostNothing` refuses any folder that has only lost files, since an accident leaves the same one.
 
-**Test.** `test_a_folder_may_be_sealed_again_without_a_table` is expected to fail.
+**Outcome.** [A broken save leaves the same folder](../inputs-that-look-alike.md), so the refusal stays, and the manual has its flag.
+
+**Test.** `a_removed_table` in `test_saves.py`.

@@ -1,7 +1,9 @@
-# A rerun that writes the very bytes of a refused save stays refused (open)
+# A rerun that wrote the very bytes of a refused save stayed refused
 
 **Found by** a model tester of recent fixes.
 
-**Cause.** It leaves the same folder as [a copy of that save](sealing-a-copy-mends-mixed-save.md), which must be refused. `--as-is` gets past it.
+**Cause.** It was taken for [a copy of that save](sealing-a-copy-mends-mixed-save.md), which must be refused.
 
-**Test.** `test_a_rerun_with_the_bytes_of_a_refused_save_is_published` is expected to fail. `SealTest.SealingACopyMendsNoMixedSave` has the other run of the pair.
+**Fix.** We were wrong to call them alike: a copy that loses the files' times loses the list's too. So the list records its own.
+
+**Test.** `a_rerun_with_the_bytes_of_a_refused_save` in `test_saves.py`. `SealTest.SealingACopyMendsNoMixedSave` has the copy.

@@ -6,4 +6,6 @@
 
 **Fix.** That holds only for IDs.
 
-**Test.** `SealTest.RowsThatAreRestoredWithTheirTimeWereNotWritten`.
+**Later.** It was as wrong for IDs, so births no longer count.
+
+**Test.** `SealTest.AFileThatIsRestoredWithItsTimeWasNotWritten`.

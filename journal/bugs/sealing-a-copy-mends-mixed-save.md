@@ -4,10 +4,8 @@
 
 **Cause.** The copy had new times, so every file seemed to have been written again.
 
-**Fix.** A seal that finds no new byte keeps what the earlier one said of each file's save.
+**Fix.** A seal that finds no new byte, and an earlier list that has lost its own time, keeps what the earlier one said of each file's save.
 
 **Test.** `SealTest.SealingACopyMendsNoMixedSave`.
-
-**Cost.** A late rank that writes the very bytes of its leftover needs `--as-is`.
 
 **Left.** A copy in which some file then changes looks like a save that rewrote them all.

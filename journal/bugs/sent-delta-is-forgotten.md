@@ -1,4 +1,4 @@
-# A leftover delta that was already sent is applied again (open)
+# A leftover delta was forgotten, or had never been sent
 
 **Found by** a model tester of recent fixes.
 
@@ -6,4 +6,8 @@
 
 **Cause.** [A table's record](leftover-delta-sent-again.md) has only its last four deltas, and none that came through a draft.
 
-**Test.** `test_a_leftover_delta_that_was_sent_undoes_no_later_change` is expected to fail in those two cases, and passes after three later deltas.
+**Fix.** A table's record has the time of its newest rows. A delta that a later seal found unchanged is refused if it is older. That needs no memory of it, so it holds for a draft, after a rollback, and for a leftover that was never sent.
+
+**Cost.** 8 bytes for each table. Clocks that differ by more than the time between two saves can hide a leftover, or make a retry need `--skip '*:time'`.
+
+**Test.** The deltas in `test_saves.py`. For folders with only a marker, `test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change` is expected to fail.

@@ -6,6 +6,4 @@
 
 **Fix.** All of a delta's files must have been last written in one save.
 
-**Test.** `SealTest.ADeltasOldRowsDoNotPassUnderTheSameIds`, and the model in `RandomSavesTest`.
-
-**Left.** If no byte in the whole folder has changed, it [looks like a copy](sealing-a-copy-mends-mixed-save.md).
+**Test.** `SealTest.ADeltasOldRowsDoNotPassUnderTheSameIds`, the model in `RandomSavesTest`, and `a_deltas_old_rows_under_the_same_ids` in `test_saves.py`.

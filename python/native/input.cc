@@ -1,13 +1,17 @@
 // An Input that Python fills with arrays, Parquet or a version folder, and then publishes, tries or verifies.
 #include "input/input.h"
 
+#include <fcntl.h>
 #include <nanobind/stl/filesystem.h>
 #include <nanobind/stl/map.h>
 #include <nanobind/stl/pair.h>
 #include <nanobind/stl/set.h>
 #include <nanobind/stl/vector.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cerrno>
 #include <filesystem>
 #include <iterator>
 #include <map>
@@ -19,6 +23,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/file.h"
 #include "input/checkpoint.h"
 #include "input/listing.h"
 #include "input/markers.h"
@@ -187,6 +192,22 @@ void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());
 }
 
+// False if a page is gone. The kernel reads them, and so reports that without a signal.
+Result<bool> CopyMapped(uintptr_t address, std::span<uint8_t> out) {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return ErrnoError("cannot read a memory map");
+  const Fd from(ends[0]);
+  const Fd to(ends[1]);
+  for (size_t done = 0; done < out.size();) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    const ssize_t some = write(to.get(), reinterpret_cast<const void*>(address + done), out.size() - done);
+    if (some < 0 && errno == EFAULT) return false;
+    if (some < 0 || read(from.get(), &out[done], some) != some) return ErrnoError("cannot read a memory map");
+    done += some;
+  }
+  return true;
+}
+
 void CheckScales(const Input& self) {
   for (const InputTable& table : self.tables) RaiseIfFailed(CheckHasNoOtherScales(table, self.tables));
 }
@@ -290,6 +311,10 @@ void BindInput(nb::module_& module) {
   module.def("normal_path", NormalPath);
   module.def("totals_in", TotalsIn);
   module.def("has_hole", HasHole);
+  module.def("copy_mapped",
+             [](uintptr_t address, const nb::ndarray<uint8_t, nb::ndim<1>, nb::c_contig>& out) {
+               return *RunWithoutGil([&] { return CopyMapped(address, {out.data(), out.size()}); });
+             });
   module.def("names_record", [](const std::vector<std::string>& skip, const Path& name) {
     return NamesRecord({skip.begin(), skip.end()}, name.native());
   });

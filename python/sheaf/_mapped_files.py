@@ -6,7 +6,7 @@ import os
 import stat
 import weakref
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -52,20 +52,18 @@ class MappedFile:
 
     def read(self, view: Any) -> Any:
         """A copy of a slice. Touching the map would kill the process if the file had been cut short."""
-        # A copy-on-write map may have changes of its own, and a name may lead to another file.
-        if view.size == 0 or view.mode != "r" or self._file == self._name:
-            return view
-        with self._file.open("rb") as file:
-            return self._read_from(file, np.asarray(view))
+        return self._copy(np.asarray(view)) if view.size > 0 else view
 
-    def _read_from(self, file: BinaryIO, view: NDArray[Any]) -> NDArray[Any]:
+    def _copy(self, view: NDArray[Any]) -> NDArray[Any]:
         start, stop = self._span_of(view)
         if stop - start > view.nbytes + _MOST_BYTES_SKIPPED:
             axis = int(np.argmax(np.abs(view.strides) * (np.array(view.shape) > 1)))
-            halves = [self._read_from(file, half) for half in np.array_split(view, 2, axis)]
-            return np.concatenate(halves, axis)
-        file.seek(start)
-        if len(data := file.read(stop - start)) < stop - start:
+            return np.concatenate([self._copy(half) for half in np.array_split(view, 2, axis)], axis)
+        # Not from the file, which on overlayfs may no longer be the map's.
+        data = np.empty(stop - start, np.uint8)
+        is_whole = _native.copy_mapped(self._address_of_start + start, data)
+        # Zeros fill the rest of the last page. A mere name may lead to another file.
+        if not is_whole or (self._file != self._name and self._file.stat().st_size < stop):
             raise InvalidArgumentError(
                 f"{self._name} changed while it was being read; is it still being written?"
             )

@@ -37,15 +37,41 @@ Status CheckList(const TableChange& change, const SourceFiles& files, const Earl
                ", so their writer may not have finished: if it no longer writes one, pass --skip SHA256SUMS");
 }
 
-// Sending the last one again changes nothing.
-Status CheckIsNoLeftover(const DeltaStamp& stamp, const EarlierTable& served) {
-  const std::vector<DeltaStamp>& sent = served.record.input.deltas;
-  const auto same = std::ranges::find(sent, stamp.files, &DeltaStamp::files);
-  if (same == sent.end() || same->save == stamp.save || same + 1 == sent.end()) return {};
+// A delta is left over if a later save has ended without writing it, and harmful if the table has changed
+// since it was made. A seal shows both. For a marker, only the record of what was sent does.
+Status CheckIsNoLeftover(const SourceFiles& files, const EarlierTable& served) {
+  if (!files.delta || !served.where.empty()) return {};
+  const InputRecord& had = served.record.input;
+  const auto sent = std::ranges::find(had.deltas, files.delta->files, &DeltaStamp::files);
+  const auto is_overtaken = [&](const SaveSpan& span) {
+    return span.first_written < std::min(span.seal, had.made_ns);
+  };
+  // The very save may be replayed, and sending the last one again changes nothing.
+  if (sent == had.deltas.end() ? std::ranges::none_of(files.saves, is_overtaken)
+                               : sent->save == files.delta->save || sent + 1 == had.deltas.end())
+    return {};
   return Error(Code::kConflict, "the delta's files for table ", served.entry.name,
-               " were published with an earlier save, and version ", served.record.changed_in,
+               " are of an earlier save than their folder's last, and version ", served.record.changed_in,
                " has changed the table since, so they may be left over in a reused folder: to apply them "
-               "again, give --skip '*:time'");
+               "all the same, give --skip '*:time'");
+}
+
+// A delta's tables are one unit.
+Status CheckIsNotOlder(const DraftRecord& draft, uint32_t older, uint32_t newer) {
+  for (const auto& [old_span, old_tables] : draft.parts.at(older).saves) {
+    for (const auto& [new_span, new_tables] : draft.parts.at(newer).saves) {
+      if (old_span.seal != new_span.seal || old_span.first_written >= new_span.last_changed) continue;
+      for (const uint16_t position : old_tables) {
+        const DraftTable& table = draft.tables[position];
+        if (table.change != ChangeKind::kPatch && std::ranges::count(new_tables, position) == 0) continue;
+        return Error(Code::kInvalidArgument, "part ", older, " has files of table ", table.entry.name,
+                     " that were in the folder's previous seal, and part ", newer,
+                     " was written after that, so they may be of two saves. If the folder is whole, seal it "
+                     "with --as-is, or give --skip '*:time', and begin again");
+      }
+    }
+  }
+  return {};
 }
 
 std::vector<DeltaStamp> DeltasAfter(std::vector<DeltaStamp> sent, const std::vector<DeltaStamp>& news) {
@@ -82,6 +108,8 @@ void KeepHabitsOfWholes(TableRecord& restored, const TableRecord& withdrawn) {
 void KeepHabitsOfDeltas(TableRecord& restored, const TableRecord& withdrawn) {
   restored.input.delta_listed = std::max(restored.input.delta_listed, withdrawn.input.delta_listed);
   restored.input.delta_reach = std::max(restored.input.delta_reach, withdrawn.input.delta_reach);
+  // Taking a delta back is a change that comes after it.
+  if (withdrawn.input.made_ns > restored.input.made_ns) restored.input.made_ns = withdrawn.input.made_ns + 1;
 }
 
 }  // namespace
@@ -108,9 +136,29 @@ Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string
         FindEarlierTable(catalog, request.model, predecessor, change.name);
     if (!change.files || !earlier) continue;
     SHEAF_TRY(CheckList(change, *change.files, *earlier));
-    if (change.files->delta && earlier->where.empty())
-      SHEAF_TRY(CheckIsNoLeftover(*change.files->delta, *earlier));
+    SHEAF_TRY(CheckIsNoLeftover(*change.files, *earlier));
     if (LosesFiles(request, change, *earlier)) SHEAF_TRY(CheckCount(change, *change.files, *earlier));
+  }
+  return {};
+}
+
+Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft) {
+  Part& part = draft.parts.at(request.number);
+  if (part.upload != request.part.upload || draft.commit_requested || draft.state != DraftState::kWriting)
+    return {};
+  part.saves.clear();
+  for (const auto& [name, files] : request.files) {
+    const DraftTable* table = draft.FindTable(name);
+    if (table == nullptr) continue;
+    if (const std::optional<EarlierTable> served = FindIn(catalog.Current(draft.model), name))
+      SHEAF_TRY(CheckIsNoLeftover(files, *served));
+    for (const SaveSpan& span : files.saves) {
+      if (span.is_reused && draft.part_count > 1) part.saves[span].push_back(table - draft.tables.data());
+    }
+  }
+  for (const uint32_t other : std::views::keys(draft.parts)) {
+    SHEAF_TRY(CheckIsNotOlder(draft, request.number, other));
+    SHEAF_TRY(CheckIsNotOlder(draft, other, request.number));
   }
   return {};
 }
@@ -144,12 +192,15 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
   const auto position = static_cast<size_t>(&table - draft.tables.data());
   const InputRecord news =
       position < draft.terms.inputs.size() ? draft.terms.inputs[position] : InputRecord();
+  int64_t made_ns = before.made_ns;
+  for (const Part& part : std::views::values(draft.parts)) made_ns = std::max(made_ns, part.made_ns);
   return {.files = news.files ? news.files : before.files,
           .whole_listed = news.whole_listed.has_value() ? news.whole_listed : before.whole_listed,
           .delta_listed = news.delta_listed.has_value() ? news.delta_listed : before.delta_listed,
           .whole_reach = news.whole_reach ? news.whole_reach : before.whole_reach,
           .delta_reach = news.delta_reach ? news.delta_reach : before.delta_reach,
-          .deltas = DeltasAfter(before.deltas, news.deltas)};
+          .deltas = DeltasAfter(before.deltas, news.deltas),
+          .made_ns = made_ns};
 }
 
 Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows) {

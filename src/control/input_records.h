@@ -24,9 +24,13 @@ std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string
                                              std::string_view predecessor, std::string_view name);
 
 // Refuses files that lack the earlier table's list, a whole table with both fewer files and fewer rows if
-// nothing shows that none is missing, and a delta's files that came with an earlier save and would undo a
+// nothing shows that none is missing, and a delta's files that are of an earlier save and would undo a
 // later change.
 Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor);
+
+// After AcceptPart. Fails, and the draft must then end, if the part is such a delta, or if the seal that it
+// shares with another shows that they are of two saves. Only here is it known which files belong together.
+Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
 
 // Notes in the draft's terms what its files have, and what its new tables inherit, once the cluster is
 // upgraded.

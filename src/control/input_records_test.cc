@@ -54,10 +54,10 @@ class InputRecordsTest : public testing::Test {
     return Decode<DraftStatus>(reply)->predecessor;
   }
 
-  static constexpr SourceFiles kPlain{.count = 8};
-  static constexpr SourceFiles kFewer{.count = 7};
-  static constexpr SourceFiles kListed{.count = 8, .listed = true, .complete = true};
-  static constexpr SourceFiles kExcused{.count = 8, .allow_unlisted = true};
+  static inline const SourceFiles kPlain{.count = 8};
+  static inline const SourceFiles kFewer{.count = 7};
+  static inline const SourceFiles kListed{.count = 8, .listed = true, .complete = true};
+  static inline const SourceFiles kExcused{.count = 8, .allow_unlisted = true};
 
   TestCluster cluster_;
   int keys_ = 0;

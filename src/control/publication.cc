@@ -209,7 +209,10 @@ Status Publication::Finish(const FinishPart& request) {
       opened_under != Ballot() && opened_under != term_.ballot && request.leader != term_.ballot;
   if (may_be_late && !draft->parts.contains(request.number)) return {};
   const auto& opens = ProgressOf(*draft).opens;
-  return AcceptPart(term_.catalog, request, /*contested=*/!opens || (*opens)[request.number] > 1, *draft);
+  SHEAF_TRY(AcceptPart(term_.catalog, request, /*contested=*/!opens || (*opens)[request.number] > 1, *draft));
+  if (const Status accepted = AcceptFilesOfPart(term_.catalog, request, *draft); !accepted.ok())
+    AbortDraft(term_, term_.catalog, *draft, accepted);
+  return {};
 }
 
 Status Publication::Commit(const CommitDraft& request) {

@@ -44,6 +44,12 @@ const fs::path* FindLaterFile(int64_t marked_ns, const Stamps& files) {
   return nullptr;
 }
 
+// IDs and indexes often stay the same from save to save.
+bool MayOutlastSaves(const fs::path& file) {
+  return DescribesFiles(file) || file.filename() == "key" ||
+         ParsePartName(file.stem().string()).stem == "ids";
+}
+
 // Its folder, if that is named like "day=1".
 fs::path PartitionOf(const fs::path& file) {
   return file.parent_path().filename().native().find('=') == std::string::npos ? fs::path()
@@ -230,11 +236,6 @@ Result<std::set<fs::path>> FindJobsMarkers(const fs::path& path, const std::vect
 }
 
 }  // namespace
-
-bool MayOutlastSaves(const fs::path& file) {
-  return DescribesFiles(file) || file.filename() == "key" ||
-         ParsePartName(file.stem().string()).stem == "ids";
-}
 
 std::string NameToSkipTime(const fs::path& file) { return Cat(file.filename(), ":time"); }
 

@@ -16,8 +16,6 @@
 
 namespace sheaf {
 
-// IDs and indexes often stay the same from save to save.
-bool MayOutlastSaves(const std::filesystem::path& file);
 // The pattern by which the caller says that a file's time means nothing.
 std::string NameToSkipTime(const std::filesystem::path& file);
 

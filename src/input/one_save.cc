@@ -1,11 +1,10 @@
 #include "input/one_save.h"
 
 #include <algorithm>
+#include <chrono>
 
-#include "input/checkpoint.h"
 #include "input/markers.h"
 #include "input/not_data.h"
-#include "input/part_names.h"
 #include "input/storage.h"
 #include "input/words.h"
 
@@ -14,43 +13,56 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// As "rank1", "shard=3", "part-0-of-2", "host=a" or "7", and not as "cat_1" or "day=1".
-bool NamesAWriter(const std::string& step) {
-  constexpr size_t kDigitsOfADate = 6;
+// For a folder such as "land=fr", the pattern by which the caller says that each is saved by itself.
+std::string NameToSkipPartitions(const std::string& step) {
   const size_t equals = step.find('=');
-  const Words words = WordsOf(step.substr(0, equals));
-  if (HasAnyOf(words, {"rank", "shard", "part", "worker", "gpu", "host", "node"})) return true;
-  if (HasAnyOf(words, {"year", "month", "week", "date", "dt", "day", "hour", "hr", "minute"})) return false;
-  const std::string value = step.substr(equals + 1);  // All of it, if there is no "=".
-  return (IsInteger(value) && value.size() < kDigitsOfADate) || ParseCountedName(value).number.has_value();
+  return equals == std::string::npos ? "" : NameToSkipTime(step.substr(0, equals));
 }
 
-// The folders above it that are named like "day=1" or "land=fr".
-fs::path PartitionOf(const fs::path& file) {
+// The folders above it that are saved one by one. Any others, as "shard=1" or "host=a", may be writers'.
+fs::path PartitionOf(const fs::path& file, const std::set<std::string>& skip) {
   fs::path partition;
   for (const fs::path& step : file.parent_path()) {
-    if (step.native().find('=') != std::string::npos && !NamesAWriter(step)) partition /= step;
+    const std::string flag = NameToSkipPartitions(step);
+    if (flag.empty()) continue;
+    if (NamesRecord(skip, flag) ||
+        HasAnyOf(WordsOf(step.native().substr(0, step.native().find('='))),
+                 {"year", "month", "week", "date", "dt", "ds", "day", "hour", "hr", "minute"}))
+      partition /= step;
   }
   return partition;
 }
 
-fs::path WithoutWritersNumbers(const fs::path& name, const std::string& writer) {
-  fs::path shared;
-  for (const fs::path& step : name) {
-    const std::string plain = WithoutDigits(step);
-    shared /= plain == writer || NamesAWriter(step) ? plain : step.native();
-  }
-  return shared;
-}
-
-Status OfTwoSaves(const fs::path& older, const fs::path& newer) {
+Status OfTwoSaves(const fs::path& older, const fs::path& newer, bool is_delta) {
+  const fs::path folder = older.parent_path();
+  const auto step = std::ranges::mismatch(folder, newer).in1;
+  const std::string partitions = is_delta || step == folder.end() ? "" : NameToSkipPartitions(*step);
   return Error(Code::kInvalidArgument, older, " was in the folder's previous seal, and ", newer,
                " was written after that, so they may be of two saves. If the folder is whole, seal it with "
                "--as-is. If such files are meant to stay, give ",
-               SkipFlag(NameToSkipTime(older)));
+               SkipFlag(partitions.empty() ? NameToSkipTime(older) : partitions));
 }
 
 }  // namespace
+
+int64_t SaveTimeNow() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+SaveSpan SavesOf(const std::set<fs::path>& files, const Seal& seal, const std::set<std::string>& skip,
+                 bool is_delta) {
+  SaveSpan span{.seal = seal.save, .first_written = seal.save, .is_reused = seal.is_reused};
+  for (const fs::path& file : files) {
+    const auto found = seal.files.find(NormalPath(file));
+    if (found == seal.files.end()) continue;
+    const SealedFile& sealed = found->second;
+    // A delta's old rows are not made right by the same IDs.
+    span.last_changed = std::max(span.last_changed, is_delta ? sealed.written_in : sealed.changed_in);
+    if (!NamesRecord(skip, NameToSkipTime(file)))
+      span.first_written = std::min(span.first_written, sealed.written_in);
+  }
+  return span;
+}
 
 Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs::path, Seal>& seals,
                               const std::set<std::string>& skip, bool is_delta) {
@@ -58,42 +70,12 @@ Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs
   for (const auto& [folder, seal] : seals) {
     for (const fs::path& given : files) {
       const fs::path file = NormalPath(given);
-      const auto sealed = seal.files.find(file);
-      if (sealed == seal.files.end()) continue;
-      auto& [first_written, last_changed] = units_[{folder, is_delta ? fs::path() : PartitionOf(file)}];
-      // A delta's old rows are not made right by the same IDs.
-      last_changed =
-          std::max(last_changed, {is_delta ? sealed->second.written_in : sealed->second.changed_in, file});
-      if (!NamesRecord(skip, NameToSkipTime(file)))
-        first_written = std::min(first_written, {sealed->second.written_in, file});
+      const SaveSpan span = SavesOf({file}, seal, skip, is_delta);
+      auto& [first_written, last_changed] = units_[{folder, is_delta ? fs::path() : PartitionOf(file, skip)}];
+      first_written = std::min(first_written, {span.first_written, file});
+      last_changed = std::max(last_changed, {span.last_changed, file});
       if (first_written.first < last_changed.first)
-        return OfTwoSaves(first_written.second, last_changed.second);
-    }
-  }
-  return {};
-}
-
-Status CheckPartIsAsNewAsItsFellows(const fs::path& part, const std::vector<fs::path>& files,
-                                    const std::map<fs::path, Seal>& seals, const std::set<std::string>& skip,
-                                    bool is_delta) {
-  const std::string writer = WithoutDigits(NormalPath(part).filename());
-  const auto group_of = [&](const fs::path& name) {
-    return is_delta ? fs::path() : WithoutWritersNumbers(name, writer);
-  };
-  for (const auto& [folder, seal] : seals) {
-    SHEAF_ASSIGN(const SumsFile list, ReadSumsFile(folder));
-    std::map<fs::path, std::pair<int64_t, std::string>> last_changed;
-    for (const auto& [name, file] : list.files) {
-      if (CannotBeData(name, false) || IsByProduct(name, false)) continue;
-      auto& last = last_changed[group_of(name)];
-      last = std::max(last, {file.changed_in, name});
-    }
-    for (const fs::path& file : files) {
-      const auto own = seal.files.find(NormalPath(file));
-      if (own == seal.files.end() || DescribesFiles(file) || NamesRecord(skip, NameToSkipTime(file)))
-        continue;
-      const auto& [changed_in, fellow] = last_changed[group_of(own->second.name)];
-      if (own->second.written_in < changed_in) return OfTwoSaves(file, folder / fellow);
+        return OfTwoSaves(first_written.second, last_changed.second, is_delta);
     }
   }
   return {};

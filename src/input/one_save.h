@@ -1,5 +1,5 @@
 // Each seal of a folder ends a save. What is published as one must be of one save: a table or a partition of
-// it, and a delta with all its tables (journal/exact-seals.md).
+// it, and a delta with all its tables (journal/exact-seals.md). The controller holds a draft's parts to that.
 #pragma once
 
 #include <cstdint>
@@ -9,19 +9,26 @@
 #include <set>
 #include <string>
 #include <utility>
-#include <vector>
 
 #include "base/status.h"
 #include "input/seal_check.h"
+#include "model/source_files.h"
 
 namespace sheaf {
+
+// The clock by which saves are known.
+int64_t SaveTimeNow();
+
+// For those of `files` that the seal has. A file counts as just written if a pattern in `skip` matches its
+// "NAME:time".
+SaveSpan SavesOf(const std::set<std::filesystem::path>& files, const Seal& seal,
+                 const std::set<std::string>& skip, bool is_delta);
 
 // Takes the tables of one input.
 class OneSaveCheck {
  public:
-  // Fails if a file was last written before the save that changed another, or in a delta wrote it, unless a
-  // pattern in `skip` matches its "NAME:time". `files` have the table's rows, IDs and deletes, and `seals`
-  // are as Seals::binding.
+  // Fails if a file was last written before the save that changed another, or in a delta wrote it. `files`
+  // have the table's rows, IDs and deletes, and `seals` are as Seals::binding.
   Status AddTable(const std::set<std::filesystem::path>& files,
                   const std::map<std::filesystem::path, Seal>& seals, const std::set<std::string>& skip,
                   bool is_delta);
@@ -36,13 +43,5 @@ class OneSaveCheck {
   // By sealed folder and partition.
   std::map<std::pair<std::filesystem::path, std::filesystem::path>, Unit> units_;
 };
-
-// For one writer's part, which cannot be frozen by itself. Its fellows are the files in the same seal whose
-// paths differ only in a writer's number, as "rank0/t/vectors.npy" and "rank1/t/vectors.npy" do. In a delta,
-// any file that could be data may be of another part.
-Status CheckPartIsAsNewAsItsFellows(const std::filesystem::path& part,
-                                    const std::vector<std::filesystem::path>& files,
-                                    const std::map<std::filesystem::path, Seal>& seals,
-                                    const std::set<std::string>& skip, bool is_delta);
 
 }  // namespace sheaf

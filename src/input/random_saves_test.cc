@@ -152,7 +152,6 @@ TEST_P(RandomSavesTest, AReusedFolderIsReadIfAndOnlyIfOneSaveWroteAllItsFiles) {
   for (int save = 1; save < 8; ++save) {
     moment += std::chrono::milliseconds(10);
     const bool is_whole = Draw(3) == 0;
-    const auto before = saves;
     for (size_t i = 0; i < rows_.size(); ++i) {
       if (!is_whole && Draw(2) == 0) continue;
       std::string bytes = *ReadFile(Path(rows_[i]));
@@ -162,11 +161,8 @@ TEST_P(RandomSavesTest, AReusedFolderIsReadIfAndOnlyIfOneSaveWroteAllItsFiles) {
       fs::last_write_time(Path(rows_[i]), moment);
       saves[i] = {changes ? save : saves[i].first, save};
     }
-    const bool has_dense = Draw(2) == 0;
-    if (has_dense)
+    if (Draw(2) == 0)
       out_.Put("dense.safetensors", Safetensors({{"head.weight", "U8", "2,2", Cat(1000 + save)}}));
-    // With no new byte, it could be a copy.
-    if (!has_dense && std::ranges::max(saves | std::views::keys) < save) saves = before;
     for (uint32_t seals = 1 + Draw(2); seals > 0; --seals) ASSERT_TRUE(Seal());
     const int last = options_.delta ? std::ranges::max(saves | std::views::values)
                                     : std::ranges::max(saves | std::views::keys);

@@ -1,11 +1,13 @@
 #include "input/seal.h"
 
 #include <fcntl.h>
+#include <strings.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
-#include <chrono>
 #include <limits>
 #include <set>
 #include <vector>
@@ -16,8 +18,8 @@
 #include "input/checkpoint.h"
 #include "input/file_digest.h"
 #include "input/listing.h"
-#include "input/markers.h"
 #include "input/not_data.h"
+#include "input/one_save.h"
 #include "input/seal_check.h"
 
 namespace sheaf {
@@ -51,7 +53,7 @@ class Sealer {
     SHEAF_TRY(ForEachFile(folders, interrupted, [&](size_t i, const GoOn&) { return SyncPath(folders[i]); }));
     SHEAF_TRY(watch_.Check());
 
-    list_.save = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+    list_.save = SaveTimeNow();
     for (size_t i = 0; i < files_.size(); ++i) list_.files[files_[i].lexically_relative(top_)] = sealed[i];
     DateFiles();
     if (!as_is_) SHEAF_TRY(CompareWithEarlierList());
@@ -68,12 +70,8 @@ class Sealer {
 
   static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
 
-  // Fixed IDs may be copied in with their time. Their birth shows that, unless the list was copied too.
-  static bool WasWrittenAgain(const SealedFile& before, const FileStamp& now, const FileStamp& list) {
-    if (!before.times) return now.modified_ns > list.modified_ns;
-    return now.modified_ns != before.times->modified_ns ||
-           (MayOutlastSaves(before.name) && now.created_ns != before.times->created_ns &&
-            list.created_ns <= list.modified_ns && list.modified_ns <= now.created_ns);
+  static bool WasWrittenAgain(const SealedFile& before, const SealedFile& now, int64_t listed_ns) {
+    return before.times ? ModifiedNs(now) != ModifiedNs(before) : ModifiedNs(now) > listed_ns;
   }
 
   void DateFiles() {
@@ -85,10 +83,11 @@ class Sealer {
     const Result<SumsFile> earlier = ReadSumsFile(top_);
     const Result<std::unique_ptr<InputFile>> opened = OpenInputFile(top_ / kSumsFile);
     if (!earlier.ok() || !opened.ok()) return {};
-    const FileStamp& listed = (*opened)->stamp();
+    const int64_t listed_ns = (*opened)->stamp().modified_ns;
     const bool has_news = HasNews(*earlier);
-    if (!has_news) SHEAF_TRY(CheckHasLostNothing(*earlier));
-    if (earlier->files.size() < earlier->counted) return {};
+    if (!has_news || IsAnotherToolsList(*earlier)) SHEAF_TRY(CheckHasLostNothing(*earlier));
+    SHEAF_TRY(CheckNoneIsDamaged(*earlier, listed_ns));
+    if (earlier->files.size() < earlier->counted || !EndedASave(*earlier, listed_ns)) return {};
     list_.save = std::max(list_.save, earlier->save + 1);  // Clocks differ, and go back.
     DateFiles();
     for (auto& [name, file] : list_.files) {
@@ -98,14 +97,47 @@ class Sealer {
       if (found == earlier->files.end() || found->second.digest != file.digest) continue;
       const SealedFile& before = found->second;
       file.changed_in = before.changed_in;
-      if (!WasWrittenAgain(before, *file.times, listed)) file.written_in = before.written_in;
+      if (!WasWrittenAgain(before, file, listed_ns)) file.written_in = before.written_in;
     }
-    if (earlier->is_seal) LeaveLateMarkersUndated(*earlier, listed.modified_ns);
-    if (has_news) return {};
-    // New times alone may be those of a copy, which must not mend a mixed save.
+    if (earlier->is_seal) LeaveLateMarkersUndated(*earlier, listed_ns);
+    if (has_news || listed_ns == earlier->modified_ns) return {};
+    // The new times are those of a copy, which must not mend a mixed save.
     for (const fs::path& path : watch_.files()) {
       const std::string name = path.lexically_relative(top_);
       list_.files.at(name).written_in = earlier->files.at(name).written_in;
+    }
+    return {};
+  }
+
+  // It may be of this very save. One that has none of the files was made in another folder.
+  bool IsAnotherToolsList(const SumsFile& earlier) const {
+    const auto is_here = [this](const auto& file) { return list_.files.contains(file.first); };
+    return !earlier.is_seal && !earlier.is_export && std::ranges::any_of(earlier.files, is_here);
+  }
+
+  // Another tool's list is of this save, unless data has been added since.
+  bool EndedASave(const SumsFile& earlier, int64_t listed_ns) const {
+    return earlier.is_seal || earlier.is_export ||
+           std::ranges::any_of(watch_.files(), [&](const fs::path& file) {
+             const std::string name = file.lexically_relative(top_);
+             return !earlier.files.contains(name) && ModifiedNs(list_.files.at(name)) > listed_ns;
+           });
+  }
+
+  // Other bytes need a write that came after the list. Within the list's own tick of the clock, one may not
+  // show. Another tool's list may be of this save, whatever the times.
+  Status CheckNoneIsDamaged(const SumsFile& earlier, int64_t listed_ns) const {
+    for (const fs::path& path : watch_.files()) {
+      const auto before = earlier.files.find(path.lexically_relative(top_));
+      if (before == earlier.files.end()) continue;
+      const SealedFile& now = list_.files.at(before->first);
+      const bool may_be_written =
+          WasWrittenAgain(before->second, now, listed_ns) || ModifiedNs(now) >= listed_ns;
+      if (strcasecmp(now.digest.c_str(), before->second.digest.c_str()) == 0 ||
+          ((earlier.is_seal || earlier.is_export) && may_be_written))
+        continue;
+      return Error(Code::kInvalidArgument, path, " does not match its checksum in ", top_ / kSumsFile,
+                   ", so it may be damaged. If it is of a later save, seal with --as-is");
     }
     return {};
   }
@@ -205,13 +237,17 @@ Result<Sealed> SealFolder(const fs::path& folder, const std::function<bool()>& i
   return Sealer(RealPath(folder), as_is).Run(interrupted);
 }
 
-Status WriteSums(const fs::path& folder, const SumsFile& sums, std::string_view title) {
-  const std::string text = SumsText(sums, title);
+Status WriteSums(const fs::path& folder, SumsFile sums, std::string_view title) {
   const fs::path list = folder / kSumsFile;
   const fs::path unfinished = folder / Cat(kUnfinishedSums, Uid::New());
   const Fd file(open(unfinished.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
   if (!file.valid()) return ErrnoError(Cat("cannot write ", list));
-  Status written = WriteAll(file, AsBytes(text), list.native());
+  struct stat born{};
+  const bool is_dated = fstat(file.get(), &born) == 0;
+  sums.modified_ns = (born.st_mtim.tv_sec * 1'000'000'000) + born.st_mtim.tv_nsec;
+  Status written = WriteAll(file, AsBytes(SumsText(sums, title)), list.native());
+  // If this fails, the list only passes for a copy.
+  if (is_dated) futimens(file.get(), std::array{born.st_mtim, born.st_mtim}.data());
   if (written.ok() && (fsync(file.get()) != 0 || rename(unfinished.c_str(), list.c_str()) != 0))
     written = ErrnoError(Cat("cannot write ", list));
   if (written.ok()) return SyncPath(folder);

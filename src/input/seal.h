@@ -22,13 +22,13 @@ struct Sealed {
 // is unfinished, open for writing or changing. A log that is still open is left out, as are tools' folders.
 //
 // A seal hides nothing that would have stopped a publish. So it also fails for a file with holes, or if the
-// folder has only lost files since its earlier list, and it records the files' times, and which
+// earlier list shows a loss or damage, and it records the files' times, and which
 // save wrote each (one_save.h), for a publish to judge. With `as_is` the caller vouches for all that.
 Result<Sealed> SealFolder(const std::filesystem::path& folder, const std::function<bool()>& interrupted = {},
                           bool as_is = false);
 
 // Writes and syncs the folder's list. `title` is empty, or lines of comment.
-Status WriteSums(const std::filesystem::path& folder, const SumsFile& sums, std::string_view title = {});
+Status WriteSums(const std::filesystem::path& folder, SumsFile sums, std::string_view title = {});
 
 // Puts a file, or a folder's names, on the disk.
 Status SyncPath(const std::filesystem::path& path);

@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "input/export_format.h"
 #include "input/test_files.h"
 #include "input/version_folder.h"
 
@@ -243,39 +244,72 @@ TEST_F(SealTest, SealingACopyMendsNoMixedSave) {
   EXPECT_EQ(Scan("", {.skip = {"ids.npy:time"}}), "");
 }
 
-TEST_F(SealTest, ARanksPartMustBeAsNewAsTheOtherRanks) {
-  const auto scan_part = [this](const char* folder) {
-    return ScanVersionFolder(Path(folder), {}, {}, Extent::kPart).status().message();
+TEST_F(SealTest, TellsTheControllerWhichSavesMadeAPartsTables) {
+  const auto saves_of = [this](const char* rank, size_t table) {
+    return ScanVersionFolder(Path(rank), {}, {}, Extent::kPart)->tables[table].files->saves.at(0);
   };
   const Folder disk;
   fs::create_directory_symlink(disk.path(), Path("job1"));
   for (const char* name : {"job0/t0", "job0/t1", "job1/t0", "job1/t1"})
     out_.Put(Cat(name, "/vectors.npy"), PairsNpy("ab"));
   ASSERT_EQ(Seal(), "");
+  const int64_t first = ReadSumsFile(Path(""))->save;
+  EXPECT_EQ(saves_of("job1", 1), (SaveSpan{first, first, first, false}));
   out_.Put("job0/t1/vectors.npy", PairsNpy("ef"));
   ASSERT_EQ(Seal(), "");
-  EXPECT_EQ(scan_part("job0"), "");  // t0 is frozen.
-  EXPECT_THAT(scan_part("job1"), HasSubstr("job1/t1/vectors.npy was in the folder's previous seal"));
+  const int64_t second = ReadSumsFile(Path(""))->save;
+  EXPECT_EQ(saves_of("job0", 0), (SaveSpan{second, first, first, true}));
+  EXPECT_EQ(saves_of("job0", 1), (SaveSpan{second, second, second, true}));
+  EXPECT_EQ(saves_of("job1", 1), (SaveSpan{second, first, first, true}));
 }
 
-TEST_F(SealTest, AnotherKindOfListShowsWhatWasKeptToo) {
+TEST_F(SealTest, AnExportsListShowsWhatWasKeptToo) {
   out_.Put("a/ids.npy", IdsNpy({7}));
+  MakeOld("a/vectors.npy");
   ASSERT_EQ(SealAsIs(), "");
-  out_.Put("SHA256SUMS", List().substr(List().find('\n', List().find("save:")) + 1))
-      .Put("a/ids.npy", IdsNpy({8}));
+  SumsFile list = *ReadSumsFile(Path(""));
+  for (auto& [name, file] : list.files) file = {.digest = file.digest};
+  ASSERT_TRUE(WriteSums(Path(""), {.files = list.files}, Cat(kExportSumsTitle, "1\n")).ok());
+  out_.Put("a/ids.npy", IdsNpy({8}));
   ASSERT_EQ(Seal(), "");
   EXPECT_THAT(Scan(), HasSubstr("a/vectors.npy was in the folder's previous seal"));
 }
 
-TEST_F(SealTest, RowsThatAreRestoredWithTheirTimeWereNotWritten) {
-  out_.Put("a/ids.npy", IdsNpy({7}));
+TEST_F(SealTest, DoesNotReplaceAnotherToolsListThatAFileContradicts) {
+  ASSERT_EQ(SealAsIs(), "");
+  const std::string plain = List().substr(List().find('\n', List().find("save:")) + 1);
+  out_.Put("SHA256SUMS", plain).Put("a/vectors.npy", PairsNpy("xy"));
+  MakeOld("SHA256SUMS");
+  EXPECT_THAT(Seal(), HasSubstr("a/vectors.npy does not match"));
+  EXPECT_EQ(List(), plain);
+  out_.Put("a/vectors.npy", PairsNpy("ab"));
+  EXPECT_EQ(Seal(), "");
+}
+
+TEST_F(SealTest, NorItsOwnIfAFileHasOtherBytesThoughNobodyWroteIt) {
+  MakeOld("a/vectors.npy");
   ASSERT_EQ(Seal(), "");
   const auto time = fs::last_write_time(Path("a/vectors.npy"));
-  fs::remove(Path("a/vectors.npy"));
-  out_.Put("a/vectors.npy", PairsNpy("ab")).Put("a/ids.npy", IdsNpy({8}));
+  out_.Put("a/vectors.npy", PairsNpy("xy"));
   fs::last_write_time(Path("a/vectors.npy"), time);
-  ASSERT_EQ(Seal(), "");
-  EXPECT_THAT(Scan(), HasSubstr("a/vectors.npy was in the folder's previous seal"));
+  EXPECT_THAT(Seal(), HasSubstr("may be damaged"));
+  EXPECT_EQ(SealAsIs(), "");
+}
+
+TEST_F(SealTest, AFileThatIsRestoredWithItsTimeWasNotWritten) {
+  for (const bool keeps_ids : {false, true}) {
+    out_.Put("a/vectors.npy", PairsNpy("ab")).Put("a/ids.npy", IdsNpy({7}));
+    ASSERT_EQ(SealFolder(Path("")).status().message(), "");
+    const std::string kept = keeps_ids ? "a/ids.npy" : "a/vectors.npy";
+    const auto time = fs::last_write_time(Path(kept));
+    fs::remove_all(Path("a"));
+    out_.Put("a/vectors.npy", PairsNpy(keeps_ids ? "xy" : "ab"))
+        .Put("a/ids.npy", IdsNpy({keeps_ids ? 7 : 8}));
+    fs::last_write_time(Path(kept), time);
+    ASSERT_EQ(Seal(), "");
+    EXPECT_THAT(Scan(), HasSubstr(kept + " was in the folder's previous seal"));
+    fs::remove(Path("SHA256SUMS"));
+  }
 }
 
 TEST_F(SealTest, ADeltasOldRowsDoNotPassUnderTheSameIds) {
@@ -286,36 +320,6 @@ TEST_F(SealTest, ADeltasOldRowsDoNotPassUnderTheSameIds) {
   ASSERT_EQ(Seal(), "");
   EXPECT_THAT(Scan("a", {.delta = true, .only = {"a"}}),
               HasSubstr("vectors.npy was in the folder's previous seal"));
-}
-
-TEST_F(SealTest, ADeltasPartMustBeOfTheLastSave) {
-  const auto scan_part = [this] {
-    return ScanVersionFolder(Path("rank1"), {.delta = true}, {}, Extent::kPart).status().message();
-  };
-  out_.Put("rank0/user/deleted.npy", IdsNpy({1})).Put("rank1/item/deleted.npy", IdsNpy({2}));
-  ASSERT_EQ(Seal(), "");
-  out_.Put("_SUCCESS", "").Put("train.log", "done");
-  ASSERT_EQ(Seal(), "");
-  EXPECT_EQ(scan_part(), "");
-  out_.Put("rank0/user/deleted.npy", IdsNpy({3}));
-  ASSERT_EQ(Seal(), "");
-  EXPECT_THAT(scan_part(), HasSubstr("item/deleted.npy was in the folder's previous seal"));
-}
-
-TEST_F(SealTest, AFileThatIsCopiedInWithItsTimeWasWritten) {
-  const auto born_ns = [this] { return (*OpenInputFile(Path("a/ids.npy")))->stamp().created_ns; };
-  out_.Put("a/ids.npy", IdsNpy({7}));
-  ASSERT_EQ(Seal(), "");
-  const auto time = fs::last_write_time(Path("a/ids.npy"));
-  const int64_t first_ns = born_ns();
-  if (first_ns == 0) GTEST_SKIP() << "this file system records no births";
-  while (born_ns() == first_ns) {
-    fs::remove(Path("a/ids.npy"));
-    out_.Put("a/ids.npy", IdsNpy({7})).Put("a/vectors.npy", PairsNpy("xy"));
-    fs::last_write_time(Path("a/ids.npy"), time);
-  }
-  ASSERT_EQ(Seal(), "");
-  EXPECT_EQ(Scan(), "");
 }
 
 TEST_F(SealTest, HoldsForAPathThatLeavesALinkUpwards) {

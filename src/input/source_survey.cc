@@ -5,6 +5,7 @@
 #include "base/hash.h"
 #include "input/markers.h"
 #include "input/not_data.h"
+#include "input/one_save.h"
 #include "input/seal.h"
 #include "input/storage.h"
 
@@ -101,6 +102,9 @@ Result<SourceFiles> SurveySource(const TableSource& table, const RecordedSums& s
   for (const auto& [folder, seal] : sums.seals) {
     for (const auto& [file, sealed] : seal.files) unlisted.erase(file);
     reach = std::max(reach, ReachOf(seal, table));
+    if (const SaveSpan span = SavesOf(table.files, seal, skip, is_delta);
+        span.last_changed != 0 || span.is_reused)
+      survey.saves.push_back(span);
   }
   survey.listed = unlisted.empty() && (!table.files.empty() || reach != ListReach::kParts);
   // A lone file does not show whether its sealed folder is its table's or the save's.

@@ -573,9 +573,6 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
     SHEAF_TRY(input.one_save.AddTable(SourceOf(path, table, options.skip).files, sums.seals, options.skip,
                                       options.delta));
   }
-  if (extent != Extent::kWhole)
-    SHEAF_TRY(
-        CheckPartIsAsNewAsItsFellows(path, input.watch.files(), sums.seals, options.skip, options.delta));
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   for (InputTable& table : input.tables) {

@@ -1,6 +1,7 @@
 // What a publisher finds out about one table's files, and the controller compares with the publish before.
 #pragma once
 
+#include <compare>
 #include <cstdint>
 
 #include "base/codec.h"
@@ -24,6 +25,18 @@ struct DeltaStamp {
   bool operator==(const DeltaStamp&) const = default;
 };
 
+// Which saves of a sealed folder made some of its files. A save is known by the time of the seal that ended
+// it, in nanoseconds (input/one_save.h).
+struct SaveSpan {
+  int64_t seal = 0;           // the folder's last
+  int64_t first_written = 0;  // the earliest to be the last that wrote one of them
+  int64_t last_changed = 0;   // the latest that gave one new bytes or, in a delta, wrote one
+  bool is_reused = false;     // the folder has files of an earlier save than its last
+  SHEAF_FIELDS(seal, first_written, last_changed, is_reused)
+
+  auto operator<=>(const SaveSpan&) const = default;
+};
+
 struct SourceFiles {
   uint32_t count = 0;
   bool listed = false;          // each is in a list of checksums
@@ -31,7 +44,8 @@ struct SourceFiles {
   bool complete = false;        // a list, an index, a total or a count of rows shows that none is missing
   std::optional<ListReach> reach;
   std::optional<DeltaStamp> delta;  // if it has a seal or a marker
-  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach, delta)
+  std::vector<SaveSpan> saves;      // by each of its seals, the outermost first
+  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach, delta, saves)
 };
 
 }  // namespace sheaf

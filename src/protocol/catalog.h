@@ -77,7 +77,8 @@ struct InputRecord {
   std::optional<ListReach> delta_reach;
   // Its last few, oldest first. An empty one at the end stands for any other publishes since.
   std::vector<DeltaStamp> deltas;
-  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach, deltas)
+  int64_t made_ns = 0;  // the latest of its parts', from files or not
+  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach, deltas, made_ns)
 
   bool operator==(const InputRecord&) const = default;
 };
@@ -172,7 +173,11 @@ struct Part {
   Ticket opened;                         // from the DraftStatus on which the attempt began
   bool contested = false;                // the controllers' own: there may be another attempt at the part
   std::vector<IdOrigin> ids;  // theirs too: of its rows for each of the draft's tables, if it has any
-  SHEAF_FIELDS(upload, upserts, deletes, input, unused, opened, contested, ids)
+  // By the trainer's clock, when its delta was first sealed, or else when the attempt began.
+  int64_t made_ns = 0;
+  // The controllers' own: for files of a reused folder, their tables' positions in the draft.
+  std::map<SaveSpan, std::vector<uint16_t>> saves;
+  SHEAF_FIELDS(upload, upserts, deletes, input, unused, opened, contested, ids, made_ns, saves)
 };
 
 // What a publish said of its rows, by table.

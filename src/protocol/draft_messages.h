@@ -144,8 +144,9 @@ struct FinishPart {
   // is still there. Until this or `part.opened` names it, it leaves the part missing, and answers with a
   // ticket.
   Ballot leader;
-  bool is_export = false;  // As in BeginDraft, for writers that join a draft.
-  SHEAF_FIELDS(draft, number, part, sent, numbered, wholes, leader, is_export)
+  bool is_export = false;                                  // As in BeginDraft, for writers that join a draft.
+  std::vector<std::pair<std::string, SourceFiles>> files;  // For them too, with each table's name.
+  SHEAF_FIELDS(draft, number, part, sent, numbered, wholes, leader, is_export, files)
 };
 
 // If a part is missing, this fails with kInvalidArgument, naming it, and the draft stays open; a rebalance

@@ -115,6 +115,7 @@ Status PartUpload::WriteInput(const Input& input) {
     progress.total += table.rows + table.deletes;
   }
   is_export_ |= input.is_export;
+  NoteFiles(input);
   uint64_t halves = 0;  // A diff reads each row twice.
   const auto advance = [&](size_t records, size_t halves_each = 2) {
     progress.done = (halves += records * halves_each) / 2;
@@ -138,6 +139,15 @@ Status PartUpload::WriteInput(const Input& input) {
   }
   scanner_.reset();
   return Latch(input.watch.Check());
+}
+
+// A queue of deltas may be sent long after it was made.
+void PartUpload::NoteFiles(const Input& input) {
+  for (const InputTable& table : input.tables) {
+    if (table.files) files_.emplace_back(table.name, *table.files);
+    const bool is_dated = input.delta && table.files && !table.files->saves.empty();
+    part_.made_ns = std::max(part_.made_ns, is_dated ? table.files->saves[0].last_changed : began_ns_);
+  }
 }
 
 Status PartUpload::WriteDiff(const InputTable& table, const std::function<Status(uint64_t)>& advance) {
@@ -174,12 +184,14 @@ Status PartUpload::Finish() {
   SHEAF_TRY(Latch(uploader_->Finish()));
   SHEAF_TRY(Latch(Poll()));
   TallySent();
+  if (part_.made_ns == 0) part_.made_ns = began_ns_;
   FinishPart request{.draft = {.id = draft_.id, .key = draft_.key},
                      .number = number_,
                      .part = part_,
                      .sent = sent_,
                      .numbered = {numbered_.begin(), numbered_.end()},
-                     .is_export = is_export_};
+                     .is_export = is_export_,
+                     .files = files_};
   for (const auto& [name, diff] : diffs_) request.wholes[name] = diff.distinct;
   SHEAF_TRY(Latch(link_->control().Finish(request).status()));
   finished_ = true;

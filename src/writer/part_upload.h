@@ -45,6 +45,7 @@ class PartUpload final : public PartWriter {
   Result<const DraftTable*> FindTable(std::string_view name) const;
   Result<const DraftTable*> FindPatchedTable(std::string_view name) const;
   Status CheckFits(const InputTable& files) const;
+  void NoteFiles(const Input& input);
   Status WriteDiff(const InputTable& table, const std::function<Status(uint64_t)>& advance);
   Result<HeldVersion> LocateBase();
   void TallySent();
@@ -59,6 +60,8 @@ class PartUpload final : public PartWriter {
   std::vector<TableTally> sent_;
   std::set<std::string> numbered_;
   bool is_export_ = false;
+  std::vector<std::pair<std::string, SourceFiles>> files_;
+  const int64_t began_ns_ = SaveTimeNow();
   std::map<std::string, TableDiff> diffs_;
   Security security_;
   Status state_;  // Not ok once the part has failed or is finished.

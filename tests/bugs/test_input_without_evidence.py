@@ -78,34 +78,6 @@ def test_a_sealed_file_that_is_copied_again_fails_the_upload(unstarted: Cluster,
     assert error_on_ramfs(unstarted, tmp_path, "seal", "write")
 
 
-ON_OVERLAY = 'mount -t overlay -o lowerdir=image,upperdir=upper,workdir=work none root && "$@"'
-READ_AFTER_COPY_UP = """
-import sys, numpy as np, sheaf
-mapped = np.load("root/t.npy", mmap_mode="r")
-np.save("root/t.npy", np.full((1, 1), 2, np.uint8))
-sheaf.publish(sys.argv[1], {"t": mapped})
-with sheaf.Client(sys.argv[1]) as client:
-    print(client.lookup({"t": [0]}, deadline_ms=10_000)["t"].item() == mapped.item())
-"""
-
-
-@pytest.mark.xfail(
-    strict=False, raises=StillBrokenError, reason="a descriptor follows a copy-up, and a map does not"
-)
-def test_a_map_of_an_images_file_keeps_its_rows_when_that_is_overwritten(
-    unstarted: Cluster, tmp_path: Path
-) -> None:
-    for name in "image", "upper", "work", "root":
-        (tmp_path / name).mkdir()
-    np.save(tmp_path / "image/t.npy", np.ones((1, 1), np.uint8))
-    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", ON_OVERLAY, "sh"]
-    if subprocess.run([*mounted, "true"], cwd=tmp_path, check=False).returncode != 0:
-        pytest.skip("NEEDS ROOT, or a machine that lets users make namespaces")
-    unstarted.up("--shards", 1, "--routers", 0)
-    same = run(*mounted, sys.executable, "-c", READ_AFTER_COPY_UP, unstarted.path, cwd=tmp_path)
-    must_hold(same == "True\n", "the rows of the file that replaced it")
-
-
 def publish_during_chmod(cluster: Path, folder: Path, steps: list[str]) -> None:
     (folder / "t").mkdir()
     np.save(file := folder / "t" / "vectors.npy", np.ones((10, 4), np.float32))

@@ -1,7 +1,10 @@
 """Unsealed folders of a save that died or was reused. Sheaf assumes that those which look sound are."""
 
 import contextlib
+import io
+import itertools
 import os
+import time
 from collections.abc import Callable, Iterator
 from hashlib import sha256
 from pathlib import Path
@@ -80,6 +83,52 @@ def test_a_delta_of_nothing_but_a_leftover_is_refused(shared: Cluster, tmp_path:
     )
 
 
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a table remembers four publishes' files")
+@pytest.mark.parametrize(("by_draft", "later"), [(False, 4), (True, 1)])
+def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
+    shared: Cluster, tmp_path: Path, by_draft: bool, later: int
+) -> None:
+    table, saves = f"sent{later}", itertools.count(int(time.time()) + 1000)
+
+    def send(folder: Path) -> None:
+        (folder / "_SUCCESS").touch()
+        os.utime(folder / "_SUCCESS", (save_time := next(saves),) * 2)
+        if not by_draft:
+            sheaf.publish_files(shared, folder, delta=True)
+            return
+        draft = "--cluster", shared.folder, "--key", save_time
+        run(SHEAF, "draft", "begin", *draft, "--parts", 1, "--delta", table)
+        run(SHEAF, "draft", "write", *draft, "--part", 0, folder)
+        run(SHEAF, "draft", "commit", *draft)
+
+    save(tmp_path / "whole" / table, new_rows([1]))
+    sheaf.publish_files(shared, tmp_path / "whole")
+    for number in range(1 + later):
+        save(tmp_path / f"delta{number}" / table, rows := new_rows([1]))
+        send(tmp_path / f"delta{number}")
+    with contextlib.suppress(sheaf.ConflictError):
+        send(tmp_path / "delta0")
+    with sheaf.Client(shared) as client:
+        served = client.lookup({table: [1]}, deadline_ms=10_000)[table].tobytes()
+    must_hold(served == rows[1], "an old row replaced a newer one")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a save over a copied folder")
+def test_a_damaged_copy_that_is_sealed_again_is_refused(shared: Cluster, tmp_path: Path) -> None:
+    save(tmp_path / "copied", new_rows([1]))
+    make_old(*tmp_path.glob("*/*"))
+    sheaf.seal(tmp_path)
+    (file := tmp_path / "copied/vectors.npy").write_bytes(file.read_bytes()[:-4] + bytes(4))
+    for each in tmp_path.rglob("*"):
+        each.touch()
+
+    def seal_and_publish() -> None:
+        sheaf.seal(tmp_path)
+        sheaf.publish_files(shared, tmp_path)
+
+    must_hold(is_refused(seal_and_publish), "zeros in place of a value")
+
+
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:
     tables = {name: write_part(tmp_path / name, 1) for name in ("fresh", "stale")}
     sheaf.publish_parquet(shared, tables)
@@ -120,7 +169,9 @@ def test_a_first_save_that_lost_its_ids_is_refused(shared: Cluster, tmp_path: Pa
 def test_column_halves_that_are_named_as_parts_are_not_joined_by_row(shared: Cluster, tmp_path: Path) -> None:
     (tmp_path / "halves").mkdir()
     for number, half in enumerate(np.hsplit(np.eye(4, dtype=np.float32), 2)):
-        np.save(tmp_path / f"halves/vectors-{number}-of-2.npy", half)
+        np.save(file := tmp_path / f"halves/vectors-{number}-of-2.npy", half)
+        np.save(own_rows := io.BytesIO(), np.array(half.tolist(), np.float32))
+        assert file.read_bytes() == own_rows.getvalue()
     must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "twice the rows, of half the width")
 
 
@@ -150,18 +201,6 @@ def test_a_rank_that_begins_only_after_its_jobs_cancel_cannot_fill_the_rerun(sha
         must_hold(not rerun.commit(), "the cancelled job's row was published")
 
 
-def test_a_delta_may_be_sealed_again_after_another_file_was_rewritten(
-    shared: Cluster, tmp_path: Path
-) -> None:
-    save(tmp_path / "again", new_rows([1]))
-    for value in 1, 2:
-        np.save(tmp_path / "dense.npy", np.full((4, 4), value, np.float32))
-        sheaf.seal(tmp_path)
-    sheaf.publish_files(shared, tmp_path, tables=["again"])
-    refused = is_refused(lambda: sheaf.publish_files(shared, tmp_path, tables=["again"], delta=True))
-    must_hold(not refused, "its own files were taken for leftovers")
-
-
 def test_an_export_below_an_older_seal_is_restored(shared: Cluster, tmp_path: Path) -> None:
     save(tmp_path / "tables/user", new_rows([1]))
     sheaf.seal(tmp_path)
@@ -170,14 +209,3 @@ def test_an_export_below_an_older_seal_is_restored(shared: Cluster, tmp_path: Pa
     run(SHEAF, "export", *where, tmp_path / "backup")
     refused = is_refused(lambda: sheaf.publish_files(shared, tmp_path / "backup", model="exported"))
     must_hold(not refused, "a whole export was refused")
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a copy of the refused save")
-def test_a_rerun_with_the_bytes_of_a_refused_save_is_published(shared: Cluster, tmp_path: Path) -> None:
-    (folder := tmp_path / "rerun").mkdir()
-    for value, names in (1, ["ids", "vectors"]), (2, ["vectors"]), (2, ["ids", "vectors"]):
-        arrays = {"ids": np.array([7]), "vectors": np.full((1, 4), value, np.float32)}
-        for name in names:
-            np.save(folder / name, arrays[name])
-        sheaf.seal(tmp_path)
-    must_hold(not is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "a whole rerun was refused")

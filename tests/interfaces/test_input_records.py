@@ -650,24 +650,50 @@ sheaf.publish(sys.argv[1], {"t": maps[1]}, model=sys.argv[2])
 """
 
 
-def test_a_map_is_not_read_from_another_file_with_its_inode_number(models: Models, tmp_path: Path) -> None:
-    for folder in (probe := tmp_path / "probe"), tmp_path:
-        folder.mkdir(exist_ok=True)
-        for name, value in ("old", 1), ("new", 2):
-            np.save(folder / name, vectors(value))
-    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", ON_OVERLAY, "sh"]
+def run_mounted(mounts: str, program: str, models: Models, folder: Path) -> None:
+    """`mounts` is run first in a copy of the folder."""
+    mounted = ["unshare", "--map-root-user", "--mount", "sh", "-c", mounts, "sh"]
+    probe = shutil.copytree(folder, folder.with_name("probe"))
     if subprocess.run([*mounted, "true"], cwd=probe, check=False).returncode != 0:
         pytest.skip("NEEDS ROOT, or a machine that lets users make namespaces")
-    run(
-        *mounted,
-        sys.executable,
-        "-c",
-        PUBLISH_BESIDE_NAMESAKE,
-        models.cluster.folder,
-        models.old,
-        cwd=tmp_path,
-    )
+    run(*mounted, sys.executable, "-c", program, models.cluster.folder, models.old, cwd=folder)
+
+
+@pytest.fixture
+def two_files(tmp_path: Path) -> Path:
+    (folder := tmp_path / "files").mkdir()
+    for name, value in ("old", 1), ("new", 2):
+        np.save(folder / name, vectors(value))
+    return folder
+
+
+def test_a_map_is_not_read_from_another_file_with_its_inode_number(models: Models, two_files: Path) -> None:
+    run_mounted(ON_OVERLAY, PUBLISH_BESIDE_NAMESAKE, models, two_files)
     sheaf.verify(models.cluster, {"t": vectors(2)}, model=models.old)
+
+
+ON_WRITABLE_OVERLAY = """
+set -e
+mkdir image top both
+cp old.npy image
+mount -t tmpfs none top
+mkdir top/upper top/work
+mount -t overlay -o lowerdir=image,upperdir=top/upper,workdir=top/work none both
+"$@"
+"""
+PUBLISH_AFTER_COPY_UP = """
+import sys, numpy as np, sheaf
+mapped = np.load("both/old.npy", mmap_mode="r")
+np.save("both/old.npy", np.load("new.npy"))
+sheaf.publish(sys.argv[1], {"t": mapped}, model=sys.argv[2])
+sheaf.verify(sys.argv[1], {"t": np.array(mapped)}, model=sys.argv[2])
+"""
+
+
+def test_a_map_of_an_images_file_keeps_its_rows_when_that_is_overwritten(
+    models: Models, two_files: Path
+) -> None:
+    run_mounted(ON_WRITABLE_OVERLAY, PUBLISH_AFTER_COPY_UP, models, two_files)
 
 
 def test_a_job_may_write_its_marker_after_its_seal(models: Models, tmp_path: Path) -> None:
@@ -757,3 +783,18 @@ def test_only_a_partition_that_is_no_writers_may_stay_frozen(
     refusal = pytest.raises(sheaf.InvalidArgumentError, match="previous seal")
     with contextlib.nullcontext() if may_stay else refusal:
         models.parquet(tmp_path)
+
+
+@pytest.mark.parametrize("column", ["land", "machine"])
+def test_only_the_caller_knows_whether_other_partitions_are_writers(
+    models: Models, tmp_path: Path, column: str
+) -> None:
+    sealed(write(tmp_path, *(f"{column}={value}/part-{n}.parquet" for value in "ab" for n in range(2))))
+    sealed(write(tmp_path, *(f"{column}=a/part-{n}.parquet" for n in range(2)), first=5))
+    with pytest.raises(sheaf.InvalidArgumentError, match=f"previous seal.*'{column}:time'"):
+        models.parquet(sheaf.ParquetTable(tmp_path, skip=[column]))
+    table = sheaf.ParquetTable(tmp_path, skip=[column, f"{column}:time"])
+    assert models.parquet(table)
+    sealed(write(tmp_path, f"{column}=a/part-0.parquet", first=7))
+    with pytest.raises(sheaf.InvalidArgumentError, match=r"a/part-1\.parquet was in the folder's previous"):
+        models.parquet(table)

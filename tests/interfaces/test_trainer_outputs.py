@@ -24,7 +24,6 @@ import safetensors.torch
 import torch
 
 import sheaf as package
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
 from tests.interfaces.test_trainer_files import random_bits, refusal, served, sheaf
 
@@ -873,21 +872,6 @@ def test_counted_folders_become_tables_only_if_asked(cluster: Cluster, table: st
     sheaf(cluster, "publish", "--model", table, "--allow-similar-names", "--skip", "*:count", out)
     sheaf(cluster, "export", "--model", table, tmp_path / "export")
     sheaf(cluster, "publish", "--model", table, tmp_path / "export")
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="each rank may have lost one of two files")
-def test_a_total_of_tensor_files_may_count_across_folders(
-    cluster: Cluster, table: str, tmp_path: Path
-) -> None:
-    halves = enumerate(np.split(VECTORS, 2))
-    Output({f"TABLE/rank{n}/rows-{n}-of-2.safetensors": {"vectors": half} for n, half in halves}).write(
-        tmp_path, table
-    )
-    (tmp_path / "_SUCCESS").touch()
-    command = [cluster.program, "publish", "--cluster", cluster.folder, "--dry-run", tmp_path]
-    done = subprocess.run(list(map(str, command)), capture_output=True, text=True, check=False)
-    assert done.returncode == 0 or "lacks part" in done.stderr
-    must_hold(done.returncode == 0, done.stderr)
 
 
 def test_a_flag_says_that_a_total_counts_across_folders_and_it_is_still_checked(

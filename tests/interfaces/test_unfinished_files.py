@@ -241,17 +241,18 @@ def test_a_new_link_or_mode_fails_the_upload_only_beside_a_write(
         package.verify(cluster, {table: VECTORS})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=package.InvalidArgumentError, reason="a later run that died leaves the same times"
-)
-def test_a_slow_parallel_copy_needs_no_flag(cluster: Cluster, table: str, tmp_path: Path) -> None:
+def test_a_slow_parallel_copy_needs_the_flag_that_its_refusal_names(
+    cluster: Cluster, table: str, tmp_path: Path
+) -> None:
+    """A later run that died leaves the same times."""
     (tmp_path / table).mkdir()
     for part in range(2):
         np.save(tmp_path / table / f"vectors-{part}.npy", VECTORS)
     (tmp_path / "_SUCCESS").touch()
     finished = (tmp_path / "_SUCCESS").stat().st_mtime + 60
     os.utime(tmp_path / table / "vectors-1.npy", (finished, finished))
-    package.publish_files(cluster, tmp_path, dry_run=True)
+    assert "--skip _SUCCESS" in refusal(cluster, "publish", tmp_path)
+    sheaf(cluster, "publish", "--skip", "_SUCCESS", tmp_path)
 
 
 @pytest.mark.parametrize("place", [None, "/dev/shm"])

@@ -1,0 +1,346 @@
+"""The rule on saves and seals, as a table of the histories that a folder can have (journal/exact-seals.md).
+
+Each history ends just before its last seal, and says how the folder is then sent.
+"""
+
+import itertools
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from hashlib import sha256
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import sheaf
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
+
+KEYS = itertools.count()
+RANKS = ("rank0", "rank1")
+
+
+@dataclass
+class Send:
+    paths: tuple[str, ...] = (".",)
+    tables: tuple[str, ...] = ("t",)
+    delta: bool = False
+    by_draft: bool = False  # with a part for each path
+
+
+class Job:
+    """Its files' times are a millisecond apart, however coarse the clock or slow the machine."""
+
+    def __init__(self, cluster: Cluster, out: Path) -> None:
+        self.cluster, self.out = cluster, out
+        self.model = f"job{next(KEYS)}"
+        self.clock = itertools.count(time.time_ns() - 10**13, 10**6)
+        self.base: tuple[object, ...] = ()
+        self.rows: dict[tuple[str, int], int] = {}  # What was last written for each table and ID.
+
+    def date(self, name: str) -> None:
+        os.utime(self.out / name, ns=(next(self.clock),) * 2)
+
+    def wait(self, minutes: int) -> None:
+        self.clock = itertools.count(next(self.clock) + minutes * 60 * 10**9, 10**6)
+
+    def write(self, folder: str, value: int, row_id: int = 0, only: str = "", part: str = "") -> None:
+        (self.out / folder).mkdir(parents=True, exist_ok=True)
+        self.rows[Path(folder).name, row_id] = value
+        for name, array in ("ids", np.array([row_id])), ("vectors", np.full((1, 4), value, np.float32)):
+            if only in ("", name):
+                np.save(self.out / (file := f"{folder}/{name}{part}.npy"), array)
+                self.date(file)
+
+    def write_dense(self) -> None:
+        np.save(self.out / "dense.npy", np.full(4, next(self.clock)))
+        self.date("dense.npy")
+
+    def write_list(self, *names: str) -> None:
+        lines = (f"{sha256((self.out / name).read_bytes()).hexdigest()}  {name}\n" for name in names)
+        (self.out / "SHA256SUMS").write_text("".join(lines))
+        self.date("SHA256SUMS")
+
+    def seal(self, folder: str = ".") -> None:
+        sheaf.seal(self.out / folder)
+
+    def rebuild(self) -> None:
+        tables = {name: (np.arange(2), np.full((2, 4), 99, np.float32)) for name in "tu"}
+        sheaf.publish(self.cluster, tables, model=self.model)
+
+    def command(self, *words: object) -> str:
+        """Returns the refusal, if any."""
+        where = () if words[0] == "seal" else ("--cluster", self.cluster.folder, "--model", self.model)
+        line = [str(word) for word in (SHEAF, *words, *where)]
+        done = subprocess.run(line, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+        return done.stderr if done.returncode else ""
+
+    def send(self, how: Send, *flags: str) -> str:
+        delta = ["--delta", *self.base] * how.delta
+        if not how.by_draft:
+            return self.command("publish", *delta, *flags, self.out / how.paths[0])
+        key = ("--key", f"key{next(KEYS)}")
+        tables = [name if how.delta else f"{name}=4,float32" for name in how.tables]
+        assert not self.command("draft", "begin", *key, "--parts", len(how.paths), *delta, *tables)
+        for part, path in enumerate(how.paths):
+            if refusal := self.command("draft", "write", *key, "--part", part, *flags, self.out / path):
+                assert self.command("draft", "commit", *key)
+                return refusal
+        return self.command("draft", "commit", *key)
+
+    def end(self, how: Send, flag: str = "") -> str:
+        """Seals and sends, with the flag for whichever takes it."""
+        as_is = flag == "--as-is"
+        refusal = self.command("seal", *[flag] * as_is, self.out)
+        return refusal or self.send(how, *(() if as_is else flag.replace("'", "").split()))
+
+    def must_serve_its_rows(self, how: Send) -> None:
+        with sheaf.Client(self.cluster, model=self.model) as client:
+            for (table, row_id), value in self.rows.items():
+                if table in how.tables:
+                    found = client.lookup({table: [row_id]}, deadline_ms=1000 * PATIENCE_S)
+                    assert found[table].tolist() == [[value] * 4]
+
+
+@pytest.fixture
+def job(cluster: Cluster, tmp_path: Path) -> Iterator[Job]:
+    yield Job(cluster, tmp_path / "out")
+    for model in sheaf.models(cluster):
+        sheaf.drop_model(cluster, model, force=True)
+
+
+History = Callable[[Job], Send]
+SOUND: dict[str, History] = {}
+# With the flags that the refusal names, each of which must do. A sound history and a broken one end alike.
+DOUBTFUL: dict[str, tuple[History, tuple[str, ...]]] = {}
+
+
+def sound(history: History) -> None:
+    SOUND[history.__name__] = history
+
+
+def doubtful(*flags: str) -> Callable[[History], None]:
+    return lambda history: DOUBTFUL.update({history.__name__: (history, flags)})
+
+
+def save_twice(job: Job, first: str, second: str) -> None:
+    """Each names the folders that a save writes. The second of any two has another ID."""
+    for value, folders in enumerate((first, second), 1):
+        for folder in folders.split():
+            namesakes = [each for each in first.split() if Path(each).name == Path(folder).name]
+            job.write(folder, value, namesakes.index(folder))
+        if value == 1:
+            job.seal()
+
+
+@sound
+def new_rows_for_the_same_ids_beside_a_frozen_table(job: Job) -> Send:
+    save_twice(job, "t u", "t")
+    return Send(tables=("t", "u"))
+
+
+@sound
+def a_rerun_with_the_bytes_of_a_refused_save(job: Job) -> Send:
+    save_twice(job, "t", "")
+    job.write("t", 2, only="vectors")
+    assert job.end(Send())
+    job.write("t", 2)
+    return Send()
+
+
+@sound
+def a_delta_with_a_list_of_some_files(job: Job) -> Send:
+    job.rebuild()
+    job.write("t", 1)
+    job.write_list("t/vectors.npy")
+    return Send(delta=True)
+
+
+@sound
+def a_draft_with_a_frozen_table_that_is_named_like_a_writer(job: Job) -> Send:
+    save_twice(job, "rank0/node0 rank1/node0 rank0/node1 rank1/node1", "rank0/node1 rank1/node1")
+    return Send(RANKS, ("node0", "node1"), by_draft=True)
+
+
+@sound
+def a_draft_with_a_frozen_table_on_a_rank_of_its_own(job: Job) -> Send:
+    save_twice(job, "rank0/t rank1/u", "rank0/t")
+    return Send(RANKS, ("t", "u"), by_draft=True)
+
+
+@sound
+def a_draft_of_an_older_step(job: Job) -> Send:
+    save_twice(job, "100/rank0/t 100/rank1/t", "")
+    shutil.copytree(job.out / "100", job.out / "200")
+    return Send(("100/rank0", "100/rank1"), by_draft=True)
+
+
+def delta_sealed_again(job: Job, how: Send, between: Callable[[Job, Send], object]) -> Send:
+    job.rebuild()
+    save_twice(job, "delta/t", "")
+    between(job, how)
+    job.write_dense()
+    return how
+
+
+def sent_and_followed(job: Job, how: Send) -> None:
+    """By more deltas than the catalog remembers."""
+    assert not job.send(how)
+    for number in range(5):
+        job.write(f"../delta{number}/t", 10 + number)
+        job.seal(f"../delta{number}")
+        assert not job.send(Send((f"../delta{number}",), delta=True, by_draft=how.by_draft))
+    job.rows["t", 0] = 1
+
+
+def sent_and_rolled_back(job: Job, how: Send) -> None:
+    with sheaf.Client(job.cluster, model=job.model) as client:
+        before = client.describe().version
+    assert not job.send(how)
+    job.base = ("--base", sheaf.rollback(job.cluster, before, model=job.model))
+
+
+def queue_of_deltas(job: Job, by_draft: bool) -> Send:
+    job.rebuild()
+    for number in range(3):
+        job.write(f"{number}/t", number)
+        job.seal()
+    job.write_dense()
+    for folder in "01":
+        assert not job.send(Send((folder,), delta=True, by_draft=by_draft))
+    return Send(("2",), delta=True, by_draft=by_draft)
+
+
+def add_deltas(how: Send) -> None:
+    def after(between: Callable[[Job, Send], object]) -> History:
+        return lambda job: delta_sealed_again(job, how, between)
+
+    name, flags = "a draft's delta" if how.by_draft else "a delta", ("--skip '*:time'",)
+    SOUND[f"{name} beside later weights"] = after(lambda *_: None)
+    SOUND[f"{name} that is retried"] = after(Job.send)
+    SOUND[f"{name} from a queue"] = lambda job: queue_of_deltas(job, how.by_draft)
+    DOUBTFUL[f"{name} that was never sent, after a rebuild"] = after(lambda job, _: job.rebuild()), flags
+    DOUBTFUL[f"{name} that was sent long ago"] = after(sent_and_followed), flags
+    DOUBTFUL[f"{name} that was rolled back"] = after(sent_and_rolled_back), flags
+
+
+def add_idle_rank(first: str, second: str, paths: tuple[str, str], delta: bool = False) -> None:
+    def history(job: Job) -> Send:
+        job.rebuild()
+        save_twice(job, first, second)
+        tables = tuple({Path(folder).name for folder in first.split()})
+        return Send(paths, tables, delta, by_draft=True)
+
+    DOUBTFUL[f"a draft of {first}, of which {second} is new"] = history, ("--as-is", "--skip '*:time'")
+
+
+add_deltas(Send(("delta",), delta=True))
+add_deltas(Send(("delta",), delta=True, by_draft=True))
+add_idle_rank("rank0/t rank1/t", "rank0/t", RANKS)
+add_idle_rank("east/out/t west/out/t", "west/out/t", ("east/out", "west/out"))
+add_idle_rank("rank0/t rank1/u", "rank0/t", RANKS, delta=True)
+
+
+@doubtful("--as-is", "--skip 'ids.npy:time'")
+def kept_ids(job: Job) -> Send:
+    save_twice(job, "t", "")
+    job.write("t", 2, only="vectors")
+    return Send()
+
+
+@doubtful("--skip 'ids.npy:time'")
+def a_copy_of_those_that_is_sealed_again(job: Job) -> Send:
+    how = DOUBTFUL["kept_ids"][0](job)
+    job.seal()
+    job.out = shutil.copytree(job.out, job.out.with_name("copy"), copy_function=shutil.copyfile)
+    for file in job.out.rglob("*"):
+        job.date(str(file))
+    return how
+
+
+@doubtful("--as-is")
+def a_deltas_old_rows_under_the_same_ids(job: Job) -> Send:
+    job.rebuild()
+    save_twice(job, "t", "")
+    job.write("t", 1, only="ids")
+    return Send(delta=True)
+
+
+@doubtful("--as-is")
+def an_added_part(job: Job) -> Send:
+    job.write("t", 1, 0, part="-0")
+    job.seal()
+    job.write("t", 2, 1, part="-1")
+    return Send()
+
+
+@doubtful("--as-is")
+def a_removed_table(job: Job) -> Send:
+    save_twice(job, "t u", "")
+    shutil.rmtree(job.out / "u")
+    return Send()
+
+
+@doubtful("--as-is")
+def a_pause_between_parts(job: Job) -> Send:
+    for part in range(2):
+        job.write("t", 1, part, part=f"-{part}-of-2")
+        job.wait(40)
+    return Send()
+
+
+@doubtful("--as-is", "--skip _SUCCESS")
+def a_table_after_the_marker(job: Job) -> Send:
+    job.write("u", 1)
+    (job.out / "_SUCCESS").touch()
+    job.date("_SUCCESS")
+    job.wait(1)
+    job.write("t", 1)
+    return Send()
+
+
+@doubtful("--as-is")
+def other_bytes_than_another_tools_list_has(job: Job) -> Send:
+    job.write("t", 1)
+    job.write_list("t/ids.npy", "t/vectors.npy")
+    job.write("t", 2)
+    return Send()
+
+
+@doubtful("--as-is")
+def a_file_that_such_a_list_has_is_gone(job: Job) -> Send:
+    for table in "tu":
+        job.write(f"tables/{table}", 1)
+    job.write_dense()
+    job.write_list(*(f"tables/{table}/{name}.npy" for table in "tu" for name in ("ids", "vectors")))
+    shutil.rmtree(job.out / "tables/u")
+    return Send(("tables",))
+
+
+@doubtful("--as-is")
+def a_deltas_table_after_such_a_list(job: Job) -> Send:
+    job.rebuild()
+    job.write("u", 1)
+    job.write_list("u/ids.npy", "u/vectors.npy")
+    job.write("t", 2)
+    return Send(delta=True)
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_a_sound_save_needs_no_flag(job: Job, name: str) -> None:
+    how = SOUND[name](job)
+    assert job.end(how) == ""
+    job.must_serve_its_rows(how)
+
+
+@pytest.mark.parametrize(("name", "flag"), [(name, flag) for name in DOUBTFUL for flag in DOUBTFUL[name][1]])
+def test_a_save_that_can_mean_two_things_needs_the_flag_that_its_refusal_names(
+    job: Job, name: str, flag: str
+) -> None:
+    how = DOUBTFUL[name][0](job)
+    assert flag in job.end(how)
+    assert job.end(how, flag) == ""
+    job.must_serve_its_rows(how)
