@@ -17,7 +17,7 @@ class Outsiders {
     Time heard;
     std::string address;
     uint64_t highest_serial = 0;  // of the copies that it reports
-    std::vector<Uid> ancestors;
+    Uid origin;                   // as in Heartbeat
   };
 
   // Returns whether it is news.

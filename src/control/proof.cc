@@ -54,10 +54,19 @@ bool WasChosenOver(const Catalog& one, const Catalog& other) {
   return one.lineage.HasBranchBeyond(other.lineage) && !other.lineage.HasBranchBeyond(one.lineage);
 }
 
-Status OtherOrigin(const Heartbeat& heartbeat, const Uid& origin) {
-  return Error(kOtherCluster, heartbeat.node.info.name, " has a snapshot of cluster ",
-               heartbeat.ancestors.front(), ", and the others of cluster ", origin,
-               ": give it one of those, or an empty disk");
+// A rehearsal is its own origin.
+Status CheckOrigin(const Heartbeat& heartbeat, const Uid& origin) {
+  if (origin.empty() || heartbeat.origin.empty() || heartbeat.origin == origin) return {};
+  const std::string& name = heartbeat.node.info.name;
+  if (heartbeat.known.cluster == origin)
+    return Error(kOtherCluster, name,
+                 " was stamped without --rehearsal, and the others with it: stamp it again");
+  if (heartbeat.ancestors.empty()) {
+    return Error(kOtherCluster, name, " was stamped with --rehearsal, or not at all, unlike the others: ",
+                 "put its snapshot back and stamp it like them, or give it an empty disk");
+  }
+  return Error(kOtherCluster, name, " has a snapshot of cluster ", heartbeat.origin,
+               ", and the others of cluster ", origin, ": give it one of those, or an empty disk");
 }
 
 // Whether the node has lost a witness's disk, and the next that is wiped could cost a majority that may yet
@@ -272,9 +281,7 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
     return Error(kOtherCluster, name, " runs an older release, at level ", heartbeat.level,
                  ", and the catalog needs level ", newest_->level, ": upgrade it");
   }
-  if (!restored_origin_.empty() && !heartbeat.ancestors.empty() &&
-      heartbeat.ancestors.front() != restored_origin_)
-    return OtherOrigin(heartbeat, restored_origin_);
+  SHEAF_TRY(CheckOrigin(heartbeat, restored_origin_));
   // Under another ballot the history may be another, so the node is shown the catalog again.
   if (!heartbeat.ruled_out.cluster.empty() && heartbeat.ruled_out.ballot() == newest_->stamp.ballot()) {
     return Error(kOtherCluster, name,
@@ -291,8 +298,7 @@ Status Proof::Judge(const Heartbeat& heartbeat) const {
                  ClusterId{heartbeat.cluster_name, theirs.cluster}.ToString(), ", and this is ",
                  ClusterId{newest_->cluster_name, own}.ToString());
   }
-  if (!heartbeat.ancestors.empty() && heartbeat.ancestors.front() != newest_->cluster().origin())
-    return OtherOrigin(heartbeat, newest_->cluster().origin());
+  SHEAF_TRY(CheckOrigin(heartbeat, newest_->cluster().origin()));
   if (IsAhead(theirs) || IsAheadInForce(heartbeat.known) || !IsOtherHistory(*newest_, heartbeat.known, name))
     return {};
   return Error(kOtherHistory, name, " is at version ", heartbeat.known.published, " of another history, ",
@@ -331,7 +337,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   term_.fleet.ForgetIf(is_same_process);
   const CatalogStamp& stamp = refusal.code() == kOtherHistory ? heartbeat.known : Allegiance(heartbeat);
   Outsiders::Node outsider{stamp, refusal, may_be_right, term_.now(), heartbeat.node.info.address};
-  outsider.ancestors = heartbeat.ancestors;
+  outsider.origin = heartbeat.origin;
   for (const CopyReport& copy : heartbeat.copies)
     outsider.highest_serial = std::max(outsider.highest_serial, SerialOf(copy.identity));
   if (outsiders_.Note(name, std::move(outsider))) term_.Log(refusal.message());
@@ -386,9 +392,9 @@ bool Proof::HaveAllWitnessesReported() const {
     const auto outsider = outsiders_.nodes().find(witness.name);
     if (outsider == outsiders_.nodes().end()) return true;
     const CatalogStamp& stamp = outsider->second.stamp;
-    const std::vector<Uid>& ancestors = outsider->second.ancestors;
+    const Uid& origin = outsider->second.origin;
     return stamp.cluster == newest_->stamp.cluster && IsAheadInForce(stamp) &&
-           (ancestors.empty() || ancestors.front() == newest_->cluster().origin());
+           (origin.empty() || origin == newest_->cluster().origin());
   };
   return NameWitnesses(*newest_, may_know_better).empty();
 }
@@ -455,10 +461,10 @@ void Proof::ReviewRestoredOffer() {
       ++disks[newest_->cluster().origin()];
   }
   for (const auto& [name, node] : outsiders_.nodes()) {
-    if (node.stamp.cluster != newest_->stamp.cluster || node.ancestors.empty()) continue;
-    const int alike = ++disks[node.ancestors.front()];
+    if (node.stamp.cluster != newest_->stamp.cluster || node.origin.empty()) continue;
+    const int alike = ++disks[node.origin];
     if (alike <= disks[newest_->cluster().origin()]) continue;
-    restored_origin_ = node.ancestors.front();
+    restored_origin_ = node.origin;
     return ForgetOffers();
   }
   if (WhenNewestWasReported() >= term_.now() - kElectionGrace) return;

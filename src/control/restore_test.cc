@@ -38,13 +38,13 @@ class Restore : public ::testing::Test, protected TestCluster {
     return GetStatus().recovery.awaited_founding;
   }
 
-  void PutBack(const Disks& disks, const Uid& founding) {
+  void PutBack(const Disks& disks, const Uid& founding, RestoreKind kind = RestoreKind::kReplacement) {
     for (const auto& [name, disk] : disks) {
       FakeNode& node = nodes[name] = disk;
       node.running = false;
-      ASSERT_TRUE(Refound(node.stored, founding).ok());
+      ASSERT_TRUE(Refound(node.stored, founding, kind).ok());
       if (node.witness.stored.cluster.empty()) continue;
-      ASSERT_TRUE(Refound(node.witnessed, founding).ok());
+      ASSERT_TRUE(Refound(node.witnessed, founding, kind).ok());
       node.witness.stored = node.witnessed.stamp;
     }
   }
@@ -149,6 +149,26 @@ TEST_F(Restore, AnUnrelatedClustersSnapshotIsRefusedThoughItComesFirst) {
   RestoreFrom(disks);
   EXPECT_THAT(nodes["s0r0"].last_reply.refusal.message(), HasSubstr("has a snapshot of cluster"));
   ExpectRestored({newest});
+}
+
+// Whether the others are a rehearsal's, and the node that starts first.
+class OneOddStamp : public Restore, public ::testing::WithParamInterface<std::tuple<bool, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Restore, OneOddStamp,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1)));
+
+TEST_P(OneOddStamp, IsRefusedAndTheOthersGoOn) {
+  const auto [is_rehearsal, first] = GetParam();
+  const Disks odd = Snapshot({"s0r0"});
+  const Disks others = Snapshot({"s0r1", "s0r2"});
+  StopAllAndEraseEtcd();
+  const Uid founding = *InitRestore();
+  PutBack(odd, founding, is_rehearsal ? RestoreKind::kReplacement : RestoreKind::kRehearsal);
+  PutBack(others, founding, is_rehearsal ? RestoreKind::kRehearsal : RestoreKind::kReplacement);
+  StartInTurn({Cat("s0r", first), Cat("s0r", 1 - first), "s0r2"});
+  EXPECT_THAT(nodes["s0r0"].last_reply.refusal.message(), HasSubstr("--rehearsal"));
+  EXPECT_EQ(Saved().ancestors.empty(), is_rehearsal);
+  ExpectRestored();
 }
 
 TEST_F(Restore, NoTwoShareNumbersThoughTheNodesClocksGoBackWithTheirDisks) {

@@ -190,11 +190,12 @@ struct Heartbeat {
   // When its wall clock last leapt ahead, as it does once a machine has resumed from a snapshot of its
   // memory.
   int64_t leapt_unix_s = 0;
+  Uid origin;  // of the known catalog's ClusterId; an earlier release sends neither this nor `ancestors`
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, unused_flag, failed_sends, unused_list, process,
                ruled_out, leased, misses_are_faults, storing_seat, catching_up, ancestors, has_met_heir,
-               leapt_unix_s)
+               leapt_unix_s, origin)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.

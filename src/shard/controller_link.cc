@@ -107,6 +107,7 @@ Heartbeat ControllerLink::Compose() const {
   heartbeat.storing_seat = HasUnstoredSeat(catalogs_.known(), catalogs_.stored(), context_.name());
   heartbeat.catching_up = catching_up_;
   heartbeat.ancestors = catalogs_.known().ancestors;
+  heartbeat.origin = catalogs_.known().cluster().origin();
   describe_(heartbeat);
   return heartbeat;
 }
