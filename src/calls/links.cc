@@ -1,12 +1,13 @@
 #include "calls/links.h"
 
 #include <algorithm>
-#include <atomic>
+#include <system_error>
 
 #include "base/cpu.h"
 #include "base/log.h"
 #include "base/status.h"
 #include "calls/call_explainer.h"
+#include "calls/descriptor_counts.h"
 #include "model/read_messages.h"
 
 namespace sheaf {
@@ -22,7 +23,9 @@ constexpr Duration kLeastTimeBetweenHurries = 100ms;
 constexpr const char* kNoGreeting = "it is silent, with no answer to a new connection";
 constexpr const char* kWentSilent = "it went silent while connected";
 
-std::atomic<size_t> links_in_process = 0;  // with a connection
+bool IsForLackOfDescriptors(const Status& why) {
+  return why.message().ends_with(std::generic_category().message(EMFILE));
+}
 
 }  // namespace
 
@@ -145,7 +148,8 @@ bool Links::AwaitsARouter() const {
 // With the ration spent, it hangs up on the node that has been idle or silent for longest, unless that may be
 // only the network's delay. Other threads may need the place, so one that is long unused goes in any case.
 bool Links::MakeRoom(bool in_need) {
-  if (!wanted_.ration || links_in_process < *wanted_.ration) return true;
+  const DescriptorCounts& counts = DescriptorCounts::OfProcess();
+  if (!wanted_.ration || counts.links < counts.MostLinks(*wanted_.ration, Now())) return true;
   const PeerId peer = std::ranges::min(wanted_.all, {}, [&](PeerId each) {
     return links_[each].connection ? links_[each].still_since : kNever;
   });
@@ -226,7 +230,7 @@ void Links::Dial(PeerId peer) {
   }
   link.connection = *std::move(dialled);
   link.dialled_at = link.still_since = Now();
-  ++links_in_process;
+  ++DescriptorCounts::OfProcess().links;
   link.timer = loop_.After(HedgedCaller::kSilence, [this, peer] {
     links_[peer].slow = true;
     AwaitGreeting(peer, Now() + Connection::kLongestSilence);
@@ -315,6 +319,7 @@ void Links::DialLater(PeerId peer, const Status& why) {
   if (std::exchange(link.failure, why).ok())
     LogWarning(link.ready ? "lost " : "cannot reach ", NameOf(peer), ": ", why.message());
   if (link.ready) HurryOthers();
+  if (wanted_.ration && IsForLackOfDescriptors(why)) DescriptorCounts::OfProcess().NoteShortage(Now());
   link.was_silent = why.message() == kNoGreeting || why.message() == kWentSilent;
   Hang(link);
   DialAfter(peer, link.backoff.Next(random_));
@@ -347,7 +352,7 @@ void Links::Hang(Link& link) {
   loop_.Cancel(link.timer);
   if (link.connection) {
     std::exchange(link.connection, nullptr)->Close();
-    --links_in_process;
+    --DescriptorCounts::OfProcess().links;
   }
   link.ready = link.slow = link.muted = false;
   std::erase(ungreeted_, &link - links_.data());

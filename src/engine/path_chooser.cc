@@ -1,9 +1,9 @@
 #include "engine/path_chooser.h"
 
 #include <algorithm>
-#include <atomic>
 #include <ranges>
 
+#include "calls/descriptor_counts.h"
 #include "model/call_cost.h"
 
 namespace sheaf {
@@ -17,9 +17,7 @@ constexpr int kReviewsToGiveUpExcess = 10;
 // A batch counts once more for so much in each call, so that a fleet that starts does not flood its routers.
 constexpr size_t kCallBytesPerBatch = size_t{16} << 10;
 
-std::atomic<size_t> connections_wanted_in_process = 0;
-std::atomic<size_t> usual_connections_in_process = 0;
-std::atomic<size_t> other_files_in_process = 0;
+DescriptorCounts& InProcess() { return DescriptorCounts::OfProcess(); }
 
 bool HasTables(const Manifest& manifest, Group group) {
   return std::ranges::count(manifest.tables, group == Group::kLaned, &TableEntry::laned) > 0;
@@ -42,13 +40,13 @@ PathChooser::PathChooser(HedgedCaller& caller, Options options)
     : caller_(caller),
       options_(std::move(options)),
       steering_({options_.path == LookupPath::kAuto, options_.all_lanes, options_.thread}) {
-  other_files_in_process += options_.other_files;
+  InProcess().other_files += options_.other_files;
 }
 
 PathChooser::~PathChooser() {
-  connections_wanted_in_process -= connections_wanted_;
-  usual_connections_in_process -= usual_connections_;
-  other_files_in_process -= options_.other_files;
+  InProcess().wanted -= connections_wanted_;
+  InProcess().usually_wanted -= usual_connections_;
+  InProcess().other_files -= options_.other_files;
 }
 
 PathChooser::ShardRange PathChooser::ShardsOf(const Plan& plan, Group group, uint32_t lane) {
@@ -124,17 +122,17 @@ size_t PathChooser::ConnectionsFor(const VersionRoutes& version, Group group) co
 bool PathChooser::IsAffordable(const VersionRoutes& version, Group group) const {
   const size_t needed = ConnectionsFor(version, group);
   return needed <= options_.most_connections &&
-         usual_connections_in_process - usual_connections_ + needed <= options_.usual_in_process;
+         InProcess().usually_wanted - usual_connections_ + needed <= options_.usual_in_process;
 }
 
 size_t PathChooser::RoomInProcess() const {
-  return options_.most_in_process - std::min(other_files_in_process.load(), options_.most_in_process / 2);
+  return options_.most_in_process - std::min(InProcess().other_files.load(), options_.most_in_process / 2);
 }
 
 std::optional<size_t> PathChooser::Ration() const {
   if (options_.in_router || nodes_wanted_ == 0) return std::nullopt;
   const size_t room = RoomInProcess();
-  const bool is_too_much = nodes_wanted_ > options_.most_in_need || connections_wanted_in_process > room;
+  const bool is_too_much = nodes_wanted_ > options_.most_in_need || InProcess().wanted > room;
   return is_too_much ? std::optional(room) : std::nullopt;
 }
 
@@ -148,15 +146,15 @@ void PathChooser::CountInProcess(size_t nodes_wanted) {
   }
   nodes_wanted_ = nodes_wanted;
   const size_t all = nodes_wanted + std::min(connected_routers_, routers_.size());
-  connections_wanted_in_process += all - std::exchange(connections_wanted_, all);
-  usual_connections_in_process += usual - std::exchange(usual_connections_, usual);
+  InProcess().wanted += all - std::exchange(connections_wanted_, all);
+  InProcess().usually_wanted += usual - std::exchange(usual_connections_, usual);
 }
 
 void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
   if (steering_.MayDetour(now) == wants_all_groups_) return;
   const size_t more = ConnectionsFor(version, Group::kWide);
   const bool affordable =
-      more <= options_.most_connections && connections_wanted_in_process + more <= RoomInProcess();
+      more <= options_.most_connections && InProcess().wanted + more <= RoomInProcess();
   if (!wants_all_groups_ && !affordable) return;
   wants_all_groups_ = !wants_all_groups_;
   wanted_changed_ = true;
