@@ -44,7 +44,14 @@ final class Native {
 
   /** What lies between its position and its limit. Accepts null. */
   static ByteBuffer writable(ByteBuffer buffer) {
-    return buffer == null ? null : checked(buffer.slice());
+    if (buffer == null) {
+      return null;
+    }
+    ByteBuffer slice = checked(buffer.slice());
+    if (slice.hasRemaining()) {
+      slice.get(0); // throws if its Arena has been closed
+    }
+    return slice;
   }
 
   static FloatBuffer writable(FloatBuffer buffer) {
@@ -54,6 +61,9 @@ final class Native {
     FloatBuffer slice = checked(buffer.slice());
     if (slice.order() != ByteOrder.nativeOrder() || !isAligned(slice)) {
       throw new IllegalArgumentException("a FloatBuffer must be aligned, and in ByteOrder.nativeOrder()");
+    }
+    if (slice.hasRemaining()) {
+      slice.get(0); // as above
     }
     return slice;
   }

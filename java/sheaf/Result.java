@@ -120,7 +120,7 @@ public final class Result {
   public void dequantize(int feature, FloatBuffer values) {
     Shape shape = shape(feature);
     Native.dequantize(
-        shape.dim(), shape.type().ordinal(), shape.rowBytes(), rows(feature), Native.writable(values));
+        shape.dim(), shape.type().ordinal(), shape.rowBytes(), Native.writable(rows(feature)), Native.writable(values));
   }
 
   private Duration micros(int index) {

@@ -159,6 +159,12 @@ void CacheKeeper::Resize(uint64_t cache_bytes) {
   Review();
 }
 
+void CacheKeeper::Forget() {
+  if (std::exchange(cache_bytes_, 0) == 0) return;
+  DropParts();
+  DropOlder();
+}
+
 void CacheKeeper::SetLists(HotListPtr surges, HotListPtr steady) {
   // A router that has just started knows less than the last one did.
   if (steady && steady != steady_ &&

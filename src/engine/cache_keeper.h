@@ -52,6 +52,8 @@ class CacheKeeper {
   void SetNewest(VersionPtr version, uint64_t cache_bytes);
   // After SetNewest.
   void Resize(uint64_t cache_bytes);
+  // No version is left. It has no cache until the next Resize().
+  void Forget();
   // Null leaves a list as it is.
   void SetLists(HotListPtr surges, HotListPtr steady);
 

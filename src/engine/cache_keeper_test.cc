@@ -58,6 +58,22 @@ TEST(CacheKeeper, ARowThatCannotBeCheckedIsDropped) {
   EXPECT_TRUE(host.Await([&] { return !host.Cached(1, 0, 7) && !host.Cached(1, 1, 7); }));
 }
 
+TEST(CacheKeeper, ADroppedModelsRowsAreFreedAndComeBackOnlyWithIt) {
+  FakeCacheHost host(kRowBytes, {.fills = kFills});
+  Start(host, kSmall, 100);
+  std::weak_ptr<const CachedRows> rows;
+  host.loop.Call([&] {
+    rows = host.CacheOf(1)->parts(0).large;
+    host.keeper.Forget();
+  });
+  ASSERT_TRUE(host.Await([&] { return rows.expired(); }));
+  host.loop.Call([&] {
+    EXPECT_EQ(host.CacheOf(1), nullptr);
+    host.keeper.Resize(kSmall);
+  });
+  EXPECT_TRUE(host.Await([&] { return host.Cached(1, 0, 7) == RowOf(10, 7); }));
+}
+
 TEST(CacheKeeper, ACutOverWaitsForTheFillAndFetchesOnlyTheTablesThatChanged) {
   FakeCacheHost host(kRowBytes, {.fills = kFills});
   Start(host, kSmall, 100);

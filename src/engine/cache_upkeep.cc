@@ -156,12 +156,15 @@ void CacheUpkeep::SetShare(double share) {
 }
 
 void CacheUpkeep::OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers) {
-  if (versions.empty() || versions.back()->manifest().held) return;
+  is_forgotten_ |= versions.empty();
+  if (versions.empty()) return keeper_.Forget();
+  if (versions.back()->manifest().held) return;
   newest_ = versions.back();
   newest_number_ = newest_->number();
   versions.pop_back();
   older_ = std::move(versions);
   keeper_.SetNewest(newest_, ReviewCacheBytes());
+  if (std::exchange(is_forgotten_, false)) keeper_.Resize(cache_bytes_);  // A restore can bring it back.
   if (link_) link_->SetRouters(std::move(routers));
 }
 

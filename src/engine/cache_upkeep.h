@@ -101,6 +101,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
 
   // The loop's thread only.
   std::vector<VersionPtr> older_;
+  bool is_forgotten_ = false;
   VersionPtr newest_;  // perhaps only coming
   uint64_t cache_bytes_ = 0;
   double share_ = 1;

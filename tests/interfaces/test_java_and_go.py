@@ -12,7 +12,7 @@ import pytest
 
 import sheaf
 from tests.interfaces.languages import UNINSTALLED, build_java, go
-from tests.interfaces.support import PATIENCE_S, ROOT, Cluster, run
+from tests.interfaces.support import BUILD, PATIENCE_S, ROOT, Cluster, run
 
 ROWS = 100
 CROP = "é\U0001f33e"
@@ -60,6 +60,15 @@ def test_java(environment: dict[str, str], tmp_path: Path) -> None:
 def test_javas_futures_outlast_a_full_heap(environment: dict[str, str], tmp_path: Path) -> None:
     java, *arguments = build_java(ROOT / "java/FullHeapTest.java", tmp_path)
     assert run(java, "-Xmx16m", "-XX:+UseSerialGC", *arguments, env=environment) == "7.0\n"
+
+
+def test_java_refuses_a_buffer_whose_memory_was_freed(environment: dict[str, str], tmp_path: Path) -> None:
+    if "jdk.incubator.foreign" not in run("java", "--list-modules"):
+        pytest.skip("it is written for Java 17")
+    flags = [f"-XX:ErrorFile={tmp_path}/crash.log", "--add-modules=jdk.incubator.foreign"]
+    source = ROOT / "java/ClosedArenaTest.java"
+    output = run("java", *flags, "-cp", BUILD / "java/sheaf.jar", source, env=environment)
+    assert output.split()[-5:] == ["7.0", *4 * ["refused"]], output
 
 
 def test_go(environment: dict[str, str]) -> None:
