@@ -27,9 +27,11 @@ public class ClosedArenaTest {
     }
     FloatBuffer live = ByteBuffer.allocateDirect(16).order(ByteOrder.nativeOrder()).asFloatBuffer();
     Result sound = client.lookup(request, ByteBuffer.allocateDirect(16));
-    List<Runnable> uses = List.of(() -> client.lookup(request, rows),
-        () -> client.lookupAsync(request, rows).join(), () -> result.dequantize(0, live),
-        () -> sound.dequantize(0, floats));
+    List<Runnable> uses = List.of(()
+                                      -> client.lookup(request, rows),
+        ()
+            -> client.lookupAsync(request, rows).join(),
+        () -> result.dequantize(0, live), () -> sound.dequantize(0, floats));
     for (Runnable use : uses) {
       try {
         use.run();

@@ -119,8 +119,8 @@ public final class Result {
    */
   public void dequantize(int feature, FloatBuffer values) {
     Shape shape = shape(feature);
-    Native.dequantize(
-        shape.dim(), shape.type().ordinal(), shape.rowBytes(), Native.writable(rows(feature)), Native.writable(values));
+    Native.dequantize(shape.dim(), shape.type().ordinal(), shape.rowBytes(), Native.writable(rows(feature)),
+        Native.writable(values));
   }
 
   private Duration micros(int index) {

@@ -153,8 +153,7 @@ void PathChooser::CountInProcess(size_t nodes_wanted) {
 void PathChooser::FollowDetour(const VersionRoutes& version, Time now) {
   if (steering_.MayDetour(now) == wants_all_groups_) return;
   const size_t more = ConnectionsFor(version, Group::kWide);
-  const bool affordable =
-      more <= options_.most_connections && InProcess().wanted + more <= RoomInProcess();
+  const bool affordable = more <= options_.most_connections && InProcess().wanted + more <= RoomInProcess();
   if (!wants_all_groups_ && !affordable) return;
   wants_all_groups_ = !wants_all_groups_;
   wanted_changed_ = true;
