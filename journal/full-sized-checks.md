@@ -26,6 +26,6 @@ By arithmetic the leader makes at most 30 such calls a second below 900 nodes, w
 
 ## What it does not see
 
-- A hole only between readers and a node, or one above 10 KiB.
+- A hole only between direct clients and a node ([routers are now asked](bugs/hole-between-readers-and-node.md)), or one above 10 KiB.
 - A running process stays ready, as it does through other faults of the network. `status` names it.
 - A peer with a hole cannot call a sound newcomer either. If it is among the three that are asked, the newcomer draws again, so among four or fewer servers a rollout stops there.

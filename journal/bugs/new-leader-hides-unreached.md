@@ -15,7 +15,7 @@
 **Cost.** One byte in each heartbeat. A leader that may call no node takes sound ones for unreachable if an earlier leader could call them, or if they cannot call themselves either.
 It then pages, and `safe-to-stop` and `drain` do not count them.
 
-**What is left.** If every node restarts behind a firewall that admits only the node itself, and then the leader changes, that leader sees just what it would see if only controllers were barred. It only warns.
+**What is left.** If every node restarts behind a firewall that admits only the node itself, and then the leader changes, that leader sees just what it would see if only controllers were barred. It only warns, unless [the routers miss the nodes too](hole-between-readers-and-node.md).
 
 **Tests.** `UnreachedNode.IsNoCopyToANewLeaderThatReachesNobody`, `AddressGuardTest.*` and `test_a_new_leader_too_counts_shards_that_nobody_reaches_as_unavailable`.
 `UnreachedNode.KnownGapIsACopyAgainToANewLeaderIfAllStartedBehindAFirewall` pins what is left.

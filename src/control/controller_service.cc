@@ -298,6 +298,30 @@ void ControllerService::CheckAddresses() {
           if (leader_) leader_->OnAddressChecked(check, answer);
         });
   }
+  for (const AddressCheck& check : leader_->TakeChecksForRouters()) {
+    std::vector<NodeInfo> routers = leader_->LiveRouters();
+    if (routers.empty()) {
+      leader_->OnCheckedByRouters(check, /*missed=*/false);
+      continue;
+    }
+    std::swap(routers[router_turn_++ % routers.size()], routers.back());
+    CheckFromRouters(check, std::move(routers));
+  }
+}
+
+// A router that gives no verdict may well reach the node.
+void ControllerService::CheckFromRouters(const AddressCheck& check, std::vector<NodeInfo> unasked) {
+  const std::string router = unasked.back().address;
+  unasked.pop_back();
+  const auto done = [this, check, unasked = std::move(unasked)](const Result<CalledBack>& reply) {
+    if (!leader_) return;
+    const Code failure = reply.ok() && reply->was_to_node ? reply->failure.code() : Code::kOk;
+    const bool missed = failure == Code::kUnavailable || failure == Code::kDeadlineExceeded;
+    if (missed && !unasked.empty()) return CheckFromRouters(check, unasked);
+    leader_->OnCheckedByRouters(check, missed);
+  };
+  routers_.CallMessage<CalledBack>(router, kCallBack, CallBack{check.node.address, /*is_to_node=*/true},
+                                   2 * kRouterTimeout, done);
 }
 
 std::string ControllerService::AdvertisedAddress() const {

@@ -46,6 +46,7 @@ class ControllerService {
   void ScheduleTick();
   void HurryRouters();
   void CheckAddresses();
+  void CheckFromRouters(const AddressCheck& check, std::vector<NodeInfo> unasked);
   void NotifySilent();
   std::string AdvertisedAddress() const;
   // Calls `then` once every live router has answered or timed out.
@@ -70,6 +71,7 @@ class ControllerService {
   Time last_sample_;
   Time last_notice_;
   Time last_checks_;
+  size_t router_turn_ = 0;
   std::set<std::string> hurried_;  // routers with a kGetRouterState in flight
   std::optional<std::set<Uid>> counted_outcomes_;
   SelfCheck self_check_;

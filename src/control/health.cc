@@ -276,6 +276,8 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   for (const ForeignNode& node : recovery.foreign) warnings.push_back(node.why);
   if (std::string unreached = term.reach.DescribeUnreached(term.fleet); !unreached.empty())
     warnings.push_back(std::move(unreached));
+  if (std::string hidden = term.reach.DescribeHiddenFromRouters(term.fleet); !hidden.empty())
+    warnings.push_back(std::move(hidden));
   if (std::optional<std::string> laggards = DescribeLaggards(term)) warnings.push_back(*std::move(laggards));
   AddTroubles(term, warnings);
   if (vacant > 0) {

@@ -338,5 +338,11 @@ std::vector<AddressCheck> Leader::TakeAddressChecks() { return impl_->term().rea
 void Leader::OnAddressChecked(const AddressCheck& check, const Result<ProcessToken>& answer) {
   impl_->term().reach.OnChecked(check, answer, impl_->fleet());
 }
+std::vector<AddressCheck> Leader::TakeChecksForRouters() {
+  return impl_->term().reach.TakeDueForRouters(impl_->fleet());
+}
+void Leader::OnCheckedByRouters(const AddressCheck& check, bool missed) {
+  impl_->term().reach.OnCheckedByRouters(check, missed, impl_->fleet());
+}
 
 }  // namespace sheaf

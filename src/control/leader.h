@@ -73,6 +73,8 @@ class Leader {
   // As in Reach.
   std::vector<AddressCheck> TakeAddressChecks();
   void OnAddressChecked(const AddressCheck& check, const Result<ProcessToken>& answer);
+  std::vector<AddressCheck> TakeChecksForRouters();
+  void OnCheckedByRouters(const AddressCheck& check, bool missed);
 
   // The servers that were lately refused before they could send a message.
   void OnRefused(std::vector<ForeignNode> servers);

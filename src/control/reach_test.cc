@@ -178,7 +178,38 @@ TEST_F(UnreachedNode, IsNoCopyToANewLeaderThatReachesNobody) {
   EXPECT_TRUE(MayStop("s0r1"));
 }
 
-// Each reaches itself, and no leader has called its process. It fails once the bug is fixed.
+TEST_F(UnreachedNode, IsNoCopyIfOnlyRoutersMissItButKeepsItsSeat) {
+  nodes["s0r0"].takes_routers_calls = false;
+  Run(options.replace_after + 1min);
+  EXPECT_EQ(GetStatus().under_replicated, 1U);
+  EXPECT_THAT(GetStatus().warnings, ::testing::Contains(HasSubstr("but no router: s0r0 at s0r0:1")));
+  EXPECT_FALSE(MayStop("s0r1"));
+  EXPECT_EQ(Saved().replicas[0][0], "s0r0");
+  nodes["s0r0"].takes_routers_calls = true;
+  Run(3s);
+  EXPECT_THAT(GetStatus().warnings, IsEmpty());
+  EXPECT_TRUE(MayStop("s0r1"));
+}
+
+TEST_F(UnreachedNode, CountsIfTheRoutersReachNoneButTheLeaderDoes) {
+  for (auto& [name, node] : nodes) node.takes_routers_calls = false;
+  Run(1min);
+  EXPECT_THAT(GetStatus().warnings, ::testing::Contains(HasSubstr("4 running nodes answer the leader but")));
+  EXPECT_TRUE(MayStop("s0r1"));
+}
+
+TEST_F(UnreachedNode, IsNoCopyToANewLeaderIfNeitherItNorARouterReachesAny) {
+  for (auto& [name, node] : nodes) {
+    node.takes_routers_calls = false;
+    RestartBehindFirewall(name);
+  }
+  Elect();
+  Run(1min);
+  EXPECT_EQ(GetStatus().unavailable, 1U);
+}
+
+// Each reaches itself, no leader has called its process, and there is no router. It fails once the bug is
+// fixed.
 TEST_F(UnreachedNode, KnownGapIsACopyAgainToANewLeaderIfAllStartedBehindAFirewall) {
   for (const auto& [name, node] : nodes) RestartBehindFirewall(name);
   Run(40s);

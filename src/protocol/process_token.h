@@ -8,7 +8,8 @@
 
 namespace sheaf {
 
-// Both need the controller right, or on a router the router right.
+// Both need the controller right, or that of the server's own role. A router may also ask a node for its
+// token.
 inline constexpr uint16_t kGetProcessToken = 910;  // the caller's, nameless from a leader -> ProcessToken
 inline constexpr uint16_t kCallBack = 911;         // CallBack -> CalledBack
 
@@ -22,13 +23,15 @@ struct ProcessToken {
 // Asks a peer to send kGetProcessToken to the address.
 struct CallBack {
   std::string address;
-  SHEAF_FIELDS(address)
+  bool is_to_node = false;  // a leader asks a router to call a shard node
+  SHEAF_FIELDS(address, is_to_node)
 };
 
 struct CalledBack {
   Status failure;
   ProcessToken answerer;
-  SHEAF_FIELDS(failure, answerer)
+  bool was_to_node = false;  // a router of release 0.1.0 refuses to speak to one
+  SHEAF_FIELDS(failure, answerer, was_to_node)
 };
 
 }  // namespace sheaf

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kConfirmations = 3;
 constexpr size_t kMostSilences = 8;
-constexpr Duration kCallPatience = 1s;
 constexpr Duration kPeerPatience = 2s;
 constexpr Duration kPauseBetweenRounds = 500ms;
 
@@ -21,26 +20,30 @@ Reachability::Reachability(const Security& security, Role role, const NodeInfo& 
       address_(self.address),
       token_{self.name, RandomSeed()},
       verdict_(Error(Code::kUnavailable, "finding out whether others reach it at ", self.address)),
-      rpc_(loop_, security, {.expected = AnyOf(role)}) {
+      rpc_(loop_, security, {.expected = role == Role::kRouter ? AnyOf(role, Role::kShard) : AnyOf(role)}) {
   // Tokens tell processes apart, and the cluster may be restored while this one runs.
   security.identity().BindToFirstAnswer(false);
 }
 
 void Reachability::Route(Server& server) {
   const Rights rights = RightsFor(role_) | kControllerRight;
-  server.Handle(kGetProcessToken, rights, [this](const Bytes& asker, const Responder& responder) {
+  const Rights askers = role_ == Role::kShard ? rights | kRouterRight : rights;
+  server.Handle(kGetProcessToken, askers, [this](const Bytes& asker, const Responder& responder) {
     const Result<ProcessToken> theirs = Decode<ProcessToken>(asker);
     if (theirs.ok() && theirs->name.empty()) NoteCalled();
     responder.Reply(ProcessToken{token_.name, token_.draw, theirs.ok() ? theirs->padding : ""});
   });
   server.HandleMessage<CallBack>(
       kCallBack, rights, [this](const CallBack& request, const Responder& responder) {
-        const auto report = [this, responder](const Result<ProcessToken>& answer) {
+        const auto report = [this, responder,
+                             to_node = request.is_to_node](const Result<ProcessToken>& answer) {
           rpc_.CloseUnused();  // The next call must go where the address leads then.
-          responder.Reply(CalledBack{
-              answer.status(), answer.ok() ? ProcessToken{answer->name, answer->draw} : ProcessToken()});
+          responder.Reply(CalledBack{answer.status(),
+                                     answer.ok() ? ProcessToken{answer->name, answer->draw} : ProcessToken(),
+                                     to_node});
         };
-        Call(request.address, report, FullPacket().padding);
+        Call(request.address, report, FullPacket().padding,
+             request.is_to_node ? kPeerPatience : kCallPatience);
       });
   server.AllowUnfounded({kGetProcessToken, kCallBack});
 }
@@ -54,9 +57,9 @@ void Reachability::SetPeers(std::vector<NodeInfo> peers) {
 }
 
 void Reachability::Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done,
-                        std::string padding) {
+                        std::string padding, Duration patience) {
   rpc_.CallMessage<ProcessToken>(address, kGetProcessToken,
-                                 ProcessToken{token_.name, token_.draw, std::move(padding)}, kCallPatience,
+                                 ProcessToken{token_.name, token_.draw, std::move(padding)}, patience,
                                  std::move(done));
 }
 

@@ -24,6 +24,8 @@ namespace sheaf {
 // It has a thread of its own, and any thread may call.
 class Reachability {
  public:
+  static constexpr Duration kCallPatience = 1s;
+
   // `security` must have an identity of its own, which no answer binds to a cluster.
   Reachability(const Security& security, Role role, const NodeInfo& self);
   Reachability(const Reachability&) = delete;
@@ -46,7 +48,7 @@ class Reachability {
 
   // Who answers at the address. `done` runs on the loop.
   void Call(const std::string& address, std::function<void(const Result<ProcessToken>&)> done,
-            std::string padding = "");
+            std::string padding = "", Duration patience = kCallPatience);
 
   // kUnavailable, with the cause, until it has been reached.
   Status Check() const;

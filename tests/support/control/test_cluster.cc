@@ -158,6 +158,8 @@ void TestCluster::CheckAddresses() {
     if (node.running && node.takes_calls) answer = ProcessToken{check.node.name, node.incarnation.high};
     leader_->OnAddressChecked(check, answer);
   }
+  for (const AddressCheck& check : leader_->TakeChecksForRouters())
+    leader_->OnCheckedByRouters(check, !nodes.at(check.node.name).takes_routers_calls);
 }
 
 std::vector<Digest> TestCluster::Digests(const DraftRecord& draft, uint32_t shard, uint64_t error) const {

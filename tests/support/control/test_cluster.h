@@ -33,6 +33,7 @@ struct FakeNode {
   bool sends_catalogs = true;
   uint32_t clients = 0;
   bool takes_calls = true;
+  bool takes_routers_calls = true;
   bool misses_are_faults = false;
   bool is_misfit = false;  // its disk rules out every catalog
   uint64_t memory_bytes = 0;
