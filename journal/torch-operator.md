@@ -26,7 +26,7 @@ Not built:
 - **A lookup that itself writes to an argument.** Functionalisation takes no such operator that returns a list.
 - **A counter in a buffer of the module.** It would order lookups too, but threads would share it, and `.to(device)` would move it.
 
-So a compiler may still swap two lookups that do not depend on each other. Features that must share a version belong in one module.
+[Another fix](bugs/compiler-swaps-lookups.md) keeps a graph's lookups in order. Features that must share a version belong in one module.
 
 ## One library for every PyTorch
 

@@ -1,7 +1,16 @@
-# A compiler might swap two lookups (not reproduced)
+# Inductor ran a model's lookups backwards
 
-**Suspected by** the model that wrote [the operator](../torch-operator.md). If a compiler ran the second of two independent lookups first, a cut-over between them would show a version going back in program order.
+**Found** by a model's reading of [the operator's design](../torch-operator.md), and never reproduced until a model used its largest lookup last. The profiler then showed three lookups in reverse, under `torch.compile` and in a package.
+At a cut-over, a later lookup would have had an older version than an earlier one.
 
-A model tester saw none in 62,842 calls through 40 cut-overs. We then tempted Inductor 2.10 with a first lookup whose IDs are costly, and a second whose rows are needed sooner. The generated code kept their order.
+**Cause.** Nothing tied two lookups together, and Inductor moves work to lower the peak of memory.
 
-Nothing forbids a swap, but the client's floor holds in the order in which lookups run. Features that must share a version belong in one module.
+| Option | Outcome |
+|---|---|
+| Register the lookup as an ordered effect | Built. PyTorch 2.10 still reversed them. |
+| Turn `reorder_for_peak_memory` off | It kept the order, but changes every model in the process, and other passes may move work. |
+| While a graph is traced, add each lookup's version to the next one's moment | **Chosen.** No compiler can ignore a true dependency. It held in all 17 ways to copy or compile. |
+
+**Test.** `test_inductor_keeps_lookups_in_their_order`. Its file also passed on PyTorch 2.14.1.
+
+**Cost.** One addition for each lookup after a graph's first. A branch of `torch.cond` is a graph of its own, and is ordered only within itself.

@@ -156,6 +156,24 @@ def test_no_compiler_folds_or_merges_a_lookup(
         assert statuses.tolist() == [sheaf.RowStatus.FOUND] * len(history)
 
 
+def test_inductor_keeps_lookups_in_their_order(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+    """It would save memory by making the largest last. At a cut-over, the versions would then go back."""
+
+    def score(large: Tensor, small: Tensor, wide: Tensor) -> Tensor:
+        first, second = (sparse(ids, ids).embeddings["clicked"] for ids in (large, small))
+        return (second @ wide @ wide.T).sum() + first.sum()
+
+    torch.compiler.reset()
+    publish(cluster, table)
+    inputs = torch.ones(3000, dtype=torch.int64), torch.ones(3, dtype=torch.int64), torch.ones(DIM, 4096)
+    compiled = torch.compile(score, fullgraph=True)
+    compiled(*inputs)
+    with torch.autograd.profiler.profile(record_shapes=True) as profile:
+        compiled(*inputs)
+    lookups = [event for event in profile.function_events if event.name == "sheaf::lookup"]
+    assert [event.input_shapes[1] for event in lookups] == [[3000], [3]]
+
+
 def test_one_model_reads_every_element_type(cluster: Cluster, table: str, sparse: Embeddings) -> None:
     rows, packers = torch.randn(ROWS, DIM), torch.ops.quantized
     int8, int4 = packers.embedding_bag_byte_prepack(rows), packers.embedding_bag_4bit_prepack(rows)
