@@ -168,7 +168,8 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
     if (const Status valid = Check(request.min_version); !valid.ok()) return lookup.Fail(valid);
     lookup.exact.number = version_;
     lookup.meter = &engine_.tally().meter();
-    engine_.Submit(std::move(lookup));
+    engine_.RunForCaller(
+        [&engine = engine_, lookup = std::move(lookup)]() mutable { engine.Submit(std::move(lookup)); });
   }
 
   Result<VersionInfo> Describe() override { return DescribeUnless({}); }

@@ -86,8 +86,9 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
 }  // namespace
 
 void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done) {
-  std::make_shared<OrderedLookup>(engine, gate, PendingLookup(request, Now(), nullptr), std::move(done))
-      ->Start();
+  auto lookup =
+      std::make_shared<OrderedLookup>(engine, gate, PendingLookup(request, Now(), nullptr), std::move(done));
+  engine.RunForCaller([lookup = std::move(lookup)] { lookup->Start(); });
 }
 
 }  // namespace sheaf

@@ -17,7 +17,7 @@ constexpr Duration kOverloadMemory = 100ms;
 constexpr size_t kManyOpenCalls = 1000;
 constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors are left to it
 constexpr size_t kFilesPerThread = 3;
-constexpr size_t kFilesForViews = 8;  // and hot lists
+constexpr size_t kFilesForViews = 9;  // and hot lists, and the side door
 
 }  // namespace
 
@@ -40,7 +40,8 @@ Engine::Engine(EngineOptions options)
           .calls = Counter(&GetCounter("sheaf_engine_calls_total", "Calls made, not counting hedges.")),
           .hedges = Counter(&GetCounter("sheaf_engine_hedges_total", "Hedges of those calls."))},
       route_maker_(options_.router_name, options_.cluster.routers, RandomSeed()),
-      queue_(options_.threads, options_.budget) {}
+      queue_(options_.threads, options_.budget),
+      rank_(SchedulingRank()) {}
 
 Result<std::unique_ptr<EventLoop>> Engine::StartLoop(const std::string& name) const {
   SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, EventLoop::Start(name));
@@ -85,6 +86,13 @@ Status Engine::StartThreads(const Security& security) {
     workers_.push_back(std::make_unique<Worker>(static_cast<BatchRunner::Host&>(*this), *directory_,
                                                 std::move(loop), options));
   }
+  if (!is_router()) {
+    EventLoop& loop = workers_.front()->loop();
+    Result<std::shared_ptr<SideDoor>> door = side_door_;
+    loop.Call([&] { door = SideDoor::Open(loop); });
+    SHEAF_ASSIGN(side_door_, std::move(door));
+    is_side_door_open_ = true;
+  }
   upkeep_ = std::make_unique<CacheUpkeep>(
       static_cast<CacheKeeper::Host&>(*this), *view_loop_, security,
       CacheUpkeep::Options{.in_router = is_router(),
@@ -101,6 +109,7 @@ Engine::~Engine() {
     stopping_ = true;
     queued = queue_.TakeAll();
   }
+  if (is_side_door_open_.exchange(false)) workers_.front()->loop().Call([this] { side_door_->RunAll(); });
   for (const PendingLookup& lookup : queued) lookup.Cancel();
   if (upkeep_) upkeep_->Stop();
   if (directory_) directory_->Stop();
@@ -211,6 +220,10 @@ void Engine::ShareRoutes() {
 }
 
 // Lookups
+
+bool Engine::OutranksCaller() const {
+  return is_side_door_open_ && !OwnsThisThread() && SchedulingRank() > rank_;
+}
 
 void Engine::Submit(PendingLookup lookup) {
   if (!lookup.relayed) {

@@ -13,6 +13,7 @@
 #include "engine/lookup_queue.h"
 #include "engine/lookup_tally.h"
 #include "engine/route_maker.h"
+#include "engine/side_door.h"
 #include "engine/switch_queue.h"
 #include "engine/worker.h"
 #include "sheaf/client.h"
@@ -51,6 +52,13 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   Status WaitUntilReady(Duration timeout, const std::function<bool()>& interrupted = {});
 
   void Submit(PendingLookup lookup) override;
+  // For a client's callers. `start` is all that starts a lookup under any lock. One of the engine's threads
+  // runs it for a caller of lower priority, which could lose its processor meanwhile and stop all other
+  // lookups.
+  template <class Task>
+  void RunForCaller(Task start) {
+    OutranksCaller() ? side_door_->Post(std::move(start)) : start();
+  }
 
   ClientCounters counters() const;
   // What a client records here is reported to the servers.
@@ -95,6 +103,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   SharedBudget& budget() override { return *options_.budget; }
   bool OthersWait(Time now) const override;
 
+  bool OutranksCaller() const;
   void MakeCancellable(PendingLookup& lookup);
   void ReviewQueue();
   std::optional<size_t> OwnThread() const;
@@ -129,6 +138,9 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
 
   MergedTask queue_review_{[this] { ReviewQueue(); }};
   std::vector<std::unique_ptr<Worker>> workers_;
+  const int rank_;                       // of its threads, as SchedulingRank() gives it
+  std::shared_ptr<SideDoor> side_door_;  // to a client's first worker
+  std::atomic<bool> is_side_door_open_ = false;
   std::unique_ptr<Directory> directory_;
   EventLoop* view_loop_ = nullptr;       // the directory's
   std::unique_ptr<CacheUpkeep> upkeep_;  // on the directory's loop

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/thread.h"
-
 namespace sheaf {
 
 struct Worker::Parts {
@@ -20,7 +18,6 @@ struct Worker::Parts {
 Worker::Worker(BatchRunner::Host& host, ViewSource& views, std::unique_ptr<EventLoop> loop,
                const Options& options)
     : dozes_(options.owns_loop),
-      rank_(SchedulingRank()),
       loop_(std::move(loop)),
       log_on_loop_([this](std::string_view level, std::string_view text) {
         loop_->Post([level = std::string(level), text = std::string(text)] {
@@ -59,8 +56,7 @@ bool Worker::StartHere(Lookups& lookups) {
   // An asynchronous caller should not be kept for long.
   constexpr size_t kMostBytes = size_t{1} << 20;
   if (lookups.size() != 1 || lookups.front().admitted_bytes > kMostBytes) return false;
-  // While a borrower waits for its processor, no other lookup's reply is read, and no deadline fires.
-  if (!dozes_ || SchedulingRank() > rank_) return false;
+  if (!dozes_) return false;
   return loop_->Borrow([&] {
     if (!parts_) return Start(std::move(lookups));
     const Bytes::PoolLoan loan(*pool_);

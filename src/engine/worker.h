@@ -67,7 +67,6 @@ class Worker final : private Links::Owner {
   void Tick();
 
   const bool dozes_;
-  const int rank_;  // the SchedulingRank() that its thread has inherited
   MergedTask review_{[this] { Review(); }};
   std::unique_ptr<EventLoop> loop_;
   const ThreadLogHook log_on_loop_;

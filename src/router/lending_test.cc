@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "base/one_shot.h"
@@ -25,7 +26,7 @@ bool IsLentTheLoop(Engine& engine) {
   OneShot ended;
   PendingLookup lookup({.deadline = 60s}, Now(), [&](const AnswerPtr&) { ended.Fire(); });
   lookup.memory = &planner;
-  engine.Submit(std::move(lookup));
+  engine.RunForCaller([&] { engine.Submit(std::move(lookup)); });
   ended.Wait();
   return planner.thread == std::this_thread::get_id();
 }
@@ -41,6 +42,25 @@ TEST(LendingTest, ALoopIsLentToNoThreadOfLowerPriority) {
     ASSERT_EQ(sched_setscheduler(0, SCHED_IDLE, &none), 0);
     for (int i = 0; i < 5; ++i) EXPECT_FALSE(IsLentTheLoop(*engine));
   }).join();
+}
+
+TEST(LendingTest, SuchAThreadsLookupsAreStartedForItInOrderAndNoneIsLostAtTheEnd) {
+  const FakeCluster cluster;
+  auto engine = *Engine::Start({.cluster = {.seeds = {cluster.nodes[0]->address()}}}, Security::Insecure());
+  std::vector<int> started;
+  std::thread([&] {
+    const sched_param none{};
+    ASSERT_EQ(sched_setscheduler(0, SCHED_IDLE, &none), 0);
+    for (int i = 0; i < 100; ++i) {
+      engine->RunForCaller([&started, i, caller = std::this_thread::get_id()] {
+        EXPECT_NE(std::this_thread::get_id(), caller);
+        started.push_back(i);
+      });
+    }
+  }).join();
+  engine.reset();
+  EXPECT_EQ(started.size(), 100);
+  EXPECT_TRUE(std::ranges::is_sorted(started));
 }
 
 }  // namespace
