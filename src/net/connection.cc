@@ -177,14 +177,19 @@ void Connection::OnEvents(uint32_t events) {
   if (!handshaking_ || handlers_.pacer == nullptr || (accepted_ && has_received_)) return Serve(events);
   if (awaits_pacer_)
     return FailUnless({Code::kUnavailable, "the connection ended before its handshake's turn"});
-  handlers_.pacer->Add([self = shared_from_this(), events] {
-    if (!self->socket_.valid()) return;
+  // The loop keeps one that was accepted, so its memory goes as soon as it ends. A dialled one leaves the
+  // loop.
+  const std::shared_ptr<Connection> owned = shared_from_this();
+  auto step = [weak = std::weak_ptr(owned), kept = accepted_ ? nullptr : owned, events] {
+    const std::shared_ptr<Connection> self = weak.lock();
+    if (!self || !self->socket_.valid()) return;
     if (std::exchange(self->awaits_pacer_, false)) self->Detach();
     if (self->accepted_ && HasHungUp(self->socket_))
       return self->FailUnless({Code::kUnavailable, "the caller has given up"});
     const Status attached = self->Attach();
     attached.ok() ? self->Serve(events) : self->FailUnless(attached);
-  });
+  };
+  handlers_.pacer->Add(std::move(step), owned);
   if (!accepted_) return Detach();
   // It still hears of a hang-up, as when the quota displaces it, and so gives its descriptor back.
   awaits_pacer_ = true;

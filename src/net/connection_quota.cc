@@ -5,17 +5,27 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/cgroup.h"
+#include "base/memory_ledger.h"
 
 namespace sheaf {
 namespace {
 
 constexpr uint64_t kBytesPerConnection = 64 << 10;  // a little more than an idle one takes with gRPC
 
+// So many fit in the margin that the ledger leaves, whatever else has filled the memory.
+size_t Assured(const ConnectionQuota::Means& means) {
+  constexpr size_t kLeast = 64;
+  constexpr size_t kOneIn = 32;
+  return std::max<size_t>(means.memory_bytes / kOneIn / kBytesPerConnection, kLeast);
+}
+
 }  // namespace
 
 ConnectionQuota::Means ConnectionQuota::Means::OfProcess() {
-  return {.open_files = OpenFileLimit(), .memory_bytes = ServerLimits().memory_bytes};
+  Means means{.open_files = OpenFileLimit(), .memory_bytes = ServerLimits().memory_bytes};
+  // Those who are turned away shake hands first, and come again.
+  means.has_room = CheckMemoryRoom(kBytesPerConnection, Assured(means) * kBytesPerConnection).ok();
+  return means;
 }
 
 void ConnectionQuota::Place::Release() {
@@ -56,7 +66,8 @@ void ConnectionQuota::Await(Place& place, const Fd& socket, const Means& means) 
 
 void ConnectionQuota::DisplaceAwaited(const Means& means) {
   const size_t shared = Files(means) / 8 * 7;
-  const size_t most = std::min(means.open_files / 4, shared - std::min(shared, count_));
+  size_t most = std::min(means.open_files / 4, shared - std::min(shared, count_));
+  if (!means.has_room) most = std::min(most, Assured(means));
   while (awaited_.size() > std::max<size_t>(most, 1)) Displace(*awaited_.front());
 }
 
@@ -73,7 +84,7 @@ Status ConnectionQuota::Admit(Place& place, const Fd& socket, std::string_view n
   place.caller_ = Cat(name, "@", host);
   place.socket_ = socket.get();
   const std::lock_guard lock(mutex_);
-  if (count_ >= Total(means)) {
+  if (count_ >= Total(means) || (!means.has_room && count_ >= Assured(means))) {
     const auto found = by_caller_.find(place.caller_);
     const size_t own = found == by_caller_.end() ? 0 : found->second.size();
     const std::list<Place*>& most =

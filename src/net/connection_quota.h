@@ -27,6 +27,7 @@ class ConnectionQuota {
 
     size_t open_files = 0;
     uint64_t memory_bytes = 0;
+    bool has_room = true;  // for one more connection, beside all else that the server holds
   };
 
   // One connection's part, until it is destroyed or released. One thread at a time.

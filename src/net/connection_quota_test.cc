@@ -9,6 +9,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/test_memory_limit.h"
 #include "net/server.h"
 
 namespace sheaf {
@@ -61,6 +62,16 @@ TEST_F(ConnectionQuotaTest, OneCallerMayHaveAllUntilOthersComeAndThenLosesItsOld
   for (size_t i = 0; i < links.size(); ++i) EXPECT_EQ(links[i].is_shut(), i < kTotal / 2) << i;
   EXPECT_EQ(OpenAll("trainer", "a"), kTotal / 3);
   EXPECT_EQ(OpenAll("ranker", "a"), 0);
+}
+
+TEST_F(ConnectionQuotaTest, WithItsMemoryFullAServerTakesOnlyAFewAndSharesThose) {
+  const TestMemoryLimit limit(/*mebibytes=*/160, /*used_mebibytes=*/155);
+  means = ConnectionQuota::Means::OfProcess();
+  EXPECT_EQ(OpenAll("ranker", "a"), 80);
+  EXPECT_EQ(OpenAll("ranker", "b"), 40);
+  TestMemoryLimit::Set(/*mebibytes=*/160, /*used_mebibytes=*/100);
+  means = ConnectionQuota::Means::OfProcess();
+  EXPECT_EQ(OpenAll("ranker", "a"), kPlenty);
 }
 
 TEST_F(ConnectionQuotaTest, EachPlaceComesBackOnce) {

@@ -11,13 +11,17 @@ constexpr Duration kLongestRest = 5ms;  // a step seems long if the thread was d
 
 }  // namespace
 
-void HandshakePacer::Add(EventLoop::Task step) {
+void HandshakePacer::Add(EventLoop::Task step, std::optional<std::weak_ptr<void>> owner) {
   if (steps_.empty()) timer_ = loop_.At(rested_at_, [this] { RunStep(); });
-  steps_.push_back(std::move(step));
+  if (steps_.size() >= sweep_at_) {
+    std::erase_if(steps_, [](const Step& each) { return each.owner && each.owner->expired(); });
+    sweep_at_ = 2 * steps_.size();
+  }
+  steps_.push_back({std::move(step), std::move(owner)});
 }
 
 void HandshakePacer::RunStep() {
-  const EventLoop::Task step = std::move(steps_.back());
+  const EventLoop::Task step = std::move(steps_.back().run);
   steps_.pop_back();
   const Time began = Now();
   step();

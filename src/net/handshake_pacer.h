@@ -1,6 +1,8 @@
 // Keeps a herd of TLS handshakes from stalling a loop that has deadlines to meet.
 #pragma once
 
+#include <memory>
+#include <optional>
 #include <vector>
 
 #include "net/event_loop.h"
@@ -21,13 +23,20 @@ class HandshakePacer {
   void NoteWork(Time now) { worked_at_ = now; }
   // Runs the step later, never inside this call. The newest goes first, so that a handshake that has begun
   // ends before the others begin, however many wait.
-  void Add(EventLoop::Task step);
+  // A step that has an owner is dropped if that has gone, or a long storm would pile them up.
+  void Add(EventLoop::Task step, std::optional<std::weak_ptr<void>> owner = std::nullopt);
 
  private:
+  struct Step {
+    EventLoop::Task run;
+    std::optional<std::weak_ptr<void>> owner;
+  };
+
   void RunStep();
 
   EventLoop& loop_;
-  std::vector<EventLoop::Task> steps_;  // timer_ is set if there are any
+  std::vector<Step> steps_;  // timer_ is set if there are any
+  size_t sweep_at_ = 0;
   EventLoop::Timer timer_;
   Time worked_at_;
   Time rested_at_;

@@ -57,6 +57,16 @@ TEST_F(HandshakePacerTest, ABusyLoopRestsAndDoesItsOtherWorkBetweenSteps) {
   done_.get_future().wait();
 }
 
+TEST_F(HandshakePacerTest, StepsWhoseOwnersHaveGoneDoNotPileUp) {
+  const auto held = std::make_shared<int>();
+  loop_.Call([&] {
+    pacer_->Add([&] { done_.set_value(); }, held);
+    for (int i = 0; i < 1000; ++i) pacer_->Add([held] {}, std::make_shared<int>());
+    EXPECT_LT(held.use_count(), 5);
+  });
+  done_.get_future().wait();
+}
+
 TEST_F(HandshakePacerTest, DropsWaitingStepsWhenDestroyed) {
   loop_.Call([&] {
     pacer_->Add([] { ADD_FAILURE(); });

@@ -269,6 +269,7 @@ TEST_F(StockTlsTest, AHandshakeThatIsDisplacedWhileItWaitsItsTurnEndsAtOnce) {
   std::optional<HandshakePacer> pacer(loop);
   // Newer handshakes never cease, and one of them displaces it.
   int newer_ones = 0;
+  std::weak_ptr<EventLoop::Watcher> waiting;
   const std::function<void()> newer = [&] {
     if (++newer_ones == 10) shutdown(ends[0], SHUT_RDWR);
     pacer->Add(newer);
@@ -278,10 +279,15 @@ TEST_F(StockTlsTest, AHandshakeThatIsDisplacedWhileItWaitsItsTurnEndsAtOnce) {
         *Connection::Accept(loop, Fd(ends[0]), As("node"),
                             {.on_close = [&](const Status&) { closed.set_value(); }, .pacer = &*pacer});
     accepted->OnEvents(EPOLLIN);
+    waiting = accepted;
     pacer->Add(newer);
   });
   EXPECT_EQ(closed.get_future().wait_for(20s), std::future_status::ready);  // less than a handshake may take
-  loop.Call([&] { pacer.reset(); });
+  loop.Call([] {});  // The loop lets go at the end of its turn.
+  loop.Call([&] {
+    EXPECT_TRUE(waiting.expired());
+    pacer.reset();
+  });
 }
 
 }  // namespace
