@@ -12,11 +12,11 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | [Seals show it](bugs/sent-delta-is-forgotten.md). So may a retry key or `--base`. A model tester refuted this pair for a delta that was sent before, so [the catalog remembers the last four](bugs/leftover-delta-sent-again.md). |
 | A copy that is sealed again | A job copies a sealed folder, saves over all of it, and seals. One table has new rows. | The copy damages that table, and is sealed. All times are new. | [Times that were kept, or another tool's list](bugs/seal-replaces-contradicted-list.md). |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
-| A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. |
+| A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. The expected failure compares both files' bytes, as does the next. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |
 | Other bytes under `--dtype` | 24 bytes are 16 codes, a scale and a bias. | The scale comes first. Any bytes are valid codes, and nearly any are valid floats. | TorchRec's names are refused, several tables must be named, and a predecessor's type is kept. |
 | Rows that `d8e12f5` misnumbered | A trainer gave the IDs 0 and 1. | The release numbered the rows itself. It stored the same IDs, and no origin. | Publishing the table again. |
-| A trace through another thread | A model multiplies by a constant NumPy array. | Another thread copied looked-up rows into that array before the trace. No call reaches Sheaf during it. | `sheaf.torch.Embeddings`. |
+| A trace through another thread | A model multiplies by a constant NumPy array, while another thread serves lookups. | That thread copies its rows into the array. Sheaf gets the same calls, and none from the traced thread. | `sheaf.torch.Embeddings`. |
 | Unequal batches | Two users and two ads have the lengths `[1, 1, 1, 1]`. | One user and three ads have them too. | `batch_sizes`, which `sheaf.torch` lacks. Lengths that do not divide, and nested ones, are refused. |
 
 In the next pairs the refusal is the lesser harm, and [the manual](../docs/reference/input-files.md#reused-folders) has the flag. `test_saves.py` tries most of them, with and without it.

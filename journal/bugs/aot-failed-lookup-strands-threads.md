@@ -2,7 +2,7 @@
 
 **Found by** a model tester. Four threads shared one `AOTIModelPackageLoader`. One lookup missed its deadline, and three threads slept until a later run succeeded.
 
-**Cause.** PyTorch's `AOTInductorModelContainer::run` puts the model back after an exception, but wakes no waiter.
+**Cause.** PyTorch's `AOTInductorModelContainer::run` puts the model back after an exception, but wakes no waiter. PyTorch 2.14.1 has the same code.
 
 | Option | Outcome |
 |---|---|
@@ -10,7 +10,7 @@
 | Fail by an assertion in the graph | Built, for that bug. It throws inside the same `try`, and the threads still sleep. |
 | Fail after the run, or wake them from the operator | No code of ours runs after it, and the stable interface has no handle on the container. |
 | Return marked zeros | Refused: a model that ignores statuses would score them. |
-| Rewrite PyTorch's header when a package is compiled | Not built. It would change every package that the process makes. |
+| Put a lock round the run in the C++ that Inductor generates | [Built](../../experiments/aot-waiters/gate.py), and all four threads end. Not shipped: it edits the text of a private generator, and makes a loader's runners take turns. Their number is private to the container. |
 
 The example and the manual give each thread its own loader.
 

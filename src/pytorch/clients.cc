@@ -117,7 +117,8 @@ std::shared_ptr<sheaf_client> ClientOf(const std::string& source, const std::str
   const ClusterAndModel name(cluster, model);
   const ClusterAndModel key = KeyOf(name);
   if (const auto gone = registry.dropped.find(key); gone != registry.dropped.end())
-    ThrowIfFailed(SHEAF_NOT_FOUND, gone->second);
+    Require(false, CodeName(Code::kNotFound), ": ", +gone->second.message,
+            ". If it is back, call sheaf.torch.disconnect(), or restart");
   Entry& entry = (*registry.clients)[key];
   if (!entry.client)
     entry.client = std::make_shared<const Connecting>(std::async(std::launch::deferred, Connect, name));

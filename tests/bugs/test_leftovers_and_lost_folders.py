@@ -18,6 +18,7 @@ import pytest
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import SHEAF, Cluster, run, running_cluster
+from tests.interfaces.test_saves import RANKS, Job, Send
 from tests.scenarios.support import new_rows, save
 
 
@@ -127,6 +128,15 @@ def test_a_damaged_copy_that_is_sealed_again_is_refused(shared: Cluster, tmp_pat
         sheaf.publish_files(shared, tmp_path)
 
     must_hold(is_refused(seal_and_publish), "zeros in place of a value")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a rank that finished early")
+def test_a_rank_that_kept_its_own_sealed_folder_is_refused(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    for value, rank in (1, 0), (1, 1), (2, 0):
+        job.write(f"rank{rank}/t", value, rank)
+        job.seal(f"rank{rank}")
+    must_hold(job.send(Send(RANKS, by_draft=True)), "rows of two saves")
 
 
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:

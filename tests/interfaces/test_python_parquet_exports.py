@@ -680,9 +680,14 @@ def test_a_deltas_settings_may_hold_deletes(cluster: Cluster, table: str, tmp_pa
     sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["meta.json"])}, delta=True)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing in the file shows that its rows have moved")
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="nothing in the file shows that its rows have moved"
+)
 def test_a_range_index_of_sorted_rows_is_refused(cluster: Cluster, table: str, tmp_path: Path) -> None:
     range_index(500, 560, 1, frame().sort_by([("id", "descending")]))(tmp_path)
+    sound = pa.table({"id": IDS, "vector": list(VECTORS[::-1].astype("float32"))})
+    range_index(500, 560, 1, sound)(tmp_path / "sound")
+    assert (tmp_path / "frame.parquet").read_bytes() == (tmp_path / "sound/frame.parquet").read_bytes()
     with pytest.raises(sheaf.InvalidArgumentError):
         sheaf.publish_parquet(cluster, {table: tmp_path / "frame.parquet"}, dry_run=True)
 
