@@ -1,5 +1,7 @@
 #include "router/served_models.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -88,7 +90,7 @@ bool ServedModels::Match(const View& view) {
     if (is_same_cluster && listed != view.models.end() && listed->second == named_[i]->serial && !is_lost)
       continue;
     if (is_lost) matched_through_ = 0;
-    const std::unique_ptr<ServedModel> ended = [&] {
+    std::unique_ptr<ServedModel> ended = [&] {
       const std::lock_guard lock(mutex_);
       std::unique_ptr<ServedModel> model = std::move(named_[i]);
       named_.erase(named_.begin() + static_cast<ptrdiff_t>(i));
@@ -97,6 +99,8 @@ bool ServedModels::Match(const View& view) {
       return model;
     }();
     LogInfo("no longer serving the model ", ended->name);
+    ended.reset();
+    malloc_trim(0);  // The next model's threads use little of the heap that it leaves.
   }
   for (const auto& [name, serial] : view.models) {
     if (std::ranges::count(named_, serial, &ServedModel::serial) > 0 || Now() < retry_at_) continue;
