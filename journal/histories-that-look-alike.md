@@ -46,6 +46,7 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
 | A node whose file names an unstamped clone follows it, and brings its catalog while etcd is lost or the witnesses are away (`SpareWithACopysCatalog.KnownGap…`). | The witnesses had moved, and that node has the last record of a confirmed version. |
 | Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
+| Witnesses that are only cut off are all started again from snapshots, and the originals vouch for each other (`LeaseTermsTest.KnownGap…`). | They were moved with their disks. |
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |
 | Publishing waits for a dead witness after a cold start, which [one reboot](bugs/one-reboot-makes-a-cold-start.md) can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |

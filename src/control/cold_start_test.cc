@@ -343,6 +343,18 @@ TEST_F(ColdStart, ClocksThatAreBehindOrAbsurdGiveADrawnNumber) {
   }
 }
 
+// Open: journal/bugs/numbers-ahead-of-clock-strand-readers.md.
+TEST_F(ColdStart, KnownGapALeadOfSecondsOverTheClockLeavesALaterRestoreAboveTheLostNumbers) {
+  ASSERT_TRUE(Decide({.next_version = (kNoonS + 90) * 1000}).ok());
+  Run(2s);
+  const Moment moment = Snapshot();
+  StartFrom(moment);
+  const uint64_t lost = *Publish(Replace("lost"));
+  StartFrom(moment);
+  const uint64_t next = *Publish(Replace("next"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(next, lost), "lost");
+}
+
 TEST_F(ColdStart, AReaderOfALostVersionMakesADeltaNeedItsBase) {
   LoseVersion2();
   ClaimToHaveSeen(2);

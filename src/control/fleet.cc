@@ -5,6 +5,7 @@
 
 #include "control/catalog_store.h"
 #include "model/version_news.h"
+#include "protocol/node_place.h"
 
 namespace sheaf {
 namespace {
@@ -14,6 +15,14 @@ static_assert(kRouterLease <= kRouterSilence && kRouterLease <= kElectionGrace);
 constexpr Duration kClashPeriod = 3s;
 
 }  // namespace
+
+bool Lessees::HasNamesakeOf(const NodeDescription& node) const {
+  const std::string prefix = PlacesOf(node.info.name);
+  for (auto place = names.lower_bound(prefix); place != names.end() && place->starts_with(prefix); ++place) {
+    if (*place != PlaceOf(node)) return true;
+  }
+  return false;
+}
 
 Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
   const NodeInfo& info = heartbeat.node.info;
@@ -36,7 +45,10 @@ Result<bool> Fleet::OnHeartbeat(Heartbeat heartbeat) {
       return Error(Code::kConflict, "the name ", info.name, " is in use by the node at ", node.address);
     }
     const Uid previous = node.incarnation;
-    node = Node();
+    const Time leased_until = node.place.empty() || node.place == PlaceOf(heartbeat.node)
+                                  ? node.namesake_leased_until
+                                  : node.last_contact + kNodeLease;
+    node = {.place = PlaceOf(heartbeat.node), .namesake_leased_until = leased_until};
     node.previous_incarnation = previous;
     node.contested = returns;
     node.incarnation = heartbeat.incarnation;
@@ -60,7 +72,10 @@ void Fleet::OnAddressAnswered(const std::string& name, uint64_t asked, uint64_t 
   if (const auto found = nodes_.find(name);
       found != nodes_.end() && disowned.contains(found->second.process)) {
     Node& node = found->second;
-    node = {.process = node.process, .address = node.address, .last_contact = node.last_contact};
+    node = {.process = node.process,
+            .address = node.address,
+            .last_contact = node.last_contact,
+            .namesake_leased_until = node.last_contact + kNodeLease};
   }
   if (disowned.empty()) disowned_.erase(name);
 }
@@ -117,6 +132,23 @@ Duration Fleet::SilentFor(const std::string& name) const {
 bool Fleet::MayHaveLease(const std::string& name) const {
   return SilentFor(name) <= kNodeLease + (WasHeard(name) ? 0ms : kDeposedLeaderLingers) ||
          now_ <= rivals_vouch_until_ + kNodeLease;
+}
+
+bool Fleet::HasLeasedToNamesake(const std::string& name) const {
+  const auto found = nodes_.find(name);
+  return found != nodes_.end() && now_ < found->second.namesake_leased_until;
+}
+
+bool Fleet::NamesakeMayHaveLease(const std::string& name) const {
+  const bool by_others =
+      Age() <= kNodeLease + kDeposedLeaderLingers || now_ <= rivals_vouch_until_ + kNodeLease;
+  return HasLeasedToNamesake(name) || (by_others && moved_.contains(name));
+}
+
+void Fleet::CompareWithListing(const NodeDescription& node, const Catalog& catalog) {
+  const auto listed = catalog.members.find(node.info.name);
+  if (listed != catalog.members.end() && PlaceOf(listed->second.node) != PlaceOf(node))
+    moved_.insert(node.info.name);
 }
 
 Lessees Fleet::FindLessees(const std::function<bool(const std::string&, uint64_t)>& counts) const {

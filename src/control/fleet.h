@@ -29,6 +29,8 @@ struct Lessees {
   std::set<std::string_view> names;
 
   bool Has(std::string_view name) const { return names.contains(name) || names.contains(kAnyNode); }
+  // Whether one has the node's name, and another place.
+  bool HasNamesakeOf(const NodeDescription& node) const;
 };
 
 class Fleet {
@@ -45,6 +47,8 @@ class Fleet {
     Time reported;
     Time last_contact;
     bool held = false;  // a heartbeat of its waits for an answer
+    std::string place;
+    Time namesake_leased_until;  // by this leader, to a process in another place that had the name
   };
   struct Router {
     RouterHeartbeat last;
@@ -94,6 +98,11 @@ class Fleet {
   Duration SilentFor(const std::string& name) const;
   // Whether it may be relying on the answer of this leader, or of another.
   bool MayHaveLease(const std::string& name) const;
+  // The same of a process in another place that has had its name, which the node's reports say nothing of.
+  bool NamesakeMayHaveLease(const std::string& name) const;
+  bool HasLeasedToNamesake(const std::string& name) const;
+  // Notes whether an earlier leader knew the node in another place.
+  void CompareWithListing(const NodeDescription& node, const Catalog& catalog);
   // Most witnesses have turned to this leader. One on another etcd has their proof for a little longer.
   void OnProven() { rivals_vouch_until_ = now_ + kProofLasts; }
   // Those whom some peer reports to have a lease that `counts`, by that peer and the lease's version.
@@ -142,6 +151,7 @@ class Fleet {
   Time now_;
   Time rivals_vouch_until_;
   std::map<std::string, Node> nodes_;
+  std::set<std::string> moved_;
   std::map<std::string, Clash> clashes_;
   std::map<std::string, std::set<uint64_t>> disowned_;  // processes, by the name that they claim
   std::map<std::string, Router> routers_;

@@ -1,7 +1,10 @@
 // What a leader asks of routers and nodes before a command returns.
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 #include "model/caller_messages.h"
 #include "model/version_news.h"
+#include "protocol/node_place.h"
 
 namespace sheaf {
 namespace {
@@ -92,6 +95,66 @@ TEST_F(LeaseTermsTest, APublishOutwaitsALeaderThatTheWitnessesHaveOnlyJustLeft) 
   Run(1s);
   ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
   EXPECT_GT(now - turned, kHeartbeatHold + kNodeLease);
+}
+
+// Whether the leader changes just after the name has passed to another machine.
+class NamesakeTest : public LeaseTermsTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Election, NamesakeTest, testing::Bool());
+
+TEST_P(NamesakeTest, APublishOutwaitsTheLeaseOfTheProcessThatHadTheName) {
+  router_version.reset();
+  Run(10s);
+  nodes["s0r0"].description.machine = "another";
+  Restart("s0r0");
+  const Time replaced = now;
+  Run(500ms);
+  if (GetParam()) Elect();
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  EXPECT_GT(now - replaced, kNodeLease - kHeartbeatHold);
+}
+
+TEST_F(LeaseTermsTest, APublishAwaitsANamesakeThatThePeersVouchForButNoRestartInPlace) {
+  router_version.reset();
+  Run(10s);
+  NodeDescription node = nodes["s0r0"].description;
+  Restart("s0r0");
+  nodes["s0r1"].leased = {{"s0r0", 1}, {PlaceOf(node), 1}};
+  const Time restarted = now;
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  EXPECT_LT(now - restarted, kHeartbeatHold);
+
+  node.info.address = "former:1";
+  nodes["s0r1"].leased = {{"s0r0", 2}, {PlaceOf(node), 2}};
+  const DraftRef draft = *Write(Replace("three"));
+  Send(kCommitDraft, CommitDraft{draft});
+  Run(10s);
+  EXPECT_EQ(Call<DraftStatus>(kGetDraft, draft)->phase, DraftPhase::kWarming);
+  nodes["s0r1"].leased[PlaceOf(node)] = 3;
+  EXPECT_THAT(Commit(draft), IsVersion(3));
+}
+
+TEST_F(LeaseTermsTest, AWitnessThatRestartsElsewhereGivesNoProofBesideASilentOne) {
+  nodes["s0r1"].running = nodes["s0r2"].running = false;
+  Run(10s);
+  nodes["s0r2"].description.info.address = "elsewhere:1";
+  Restart("s0r2");
+  Run(10s);
+  EXPECT_FALSE(nodes["s0r0"].last_reply.vouches);
+  EXPECT_THAT(GetStatus().recovery.awaited, testing::ElementsAre("s0r1"));
+  Restart("s0r1");
+  Run(2s);
+  EXPECT_TRUE(Publish(Replace("two")).ok());
+}
+
+// Open, since they may really have moved: journal/bugs/snapshot-of-cut-off-witness-splits-majority.md.
+TEST_F(LeaseTermsTest, KnownGapNorDoCopiesOfAllTheSilentOnes) {
+  for (const char* name : {"s0r1", "s0r2"}) {
+    nodes[name].description.info.address = Cat(name, ":2");
+    Restart(name);
+  }
+  Run(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes["s0r0"].last_reply.vouches), "vouches");
 }
 
 TEST_F(LeaseTermsTest, ACommitThatIsWaitingIsNotConfirmedOnceProofIsLost) {
@@ -392,6 +455,21 @@ TEST_P(RemovalTest, ItOutwaitsTheLeasesThatPeersGaveBeforeTheyKnewAndNoLaterOnes
   nodes["s0r1"].leased = {{"s0r0", 1}};
   Run(10s);
   EXPECT_THAT(TimeToRemove(), testing::AllOf(testing::Gt(kPeerLease), testing::Lt(kPeerLease + 500ms)));
+}
+
+TEST_P(RemovalTest, ItOutwaitsTheLeasesOfAProcessThatHadANodesName) {
+  Run(10s);
+  nodes["s0r0"].description.machine = "another";
+  Restart("s0r0");
+  EXPECT_GT(TimeToRemove(), kNodeLease - kHeartbeatHold);
+}
+
+TEST_P(RemovalTest, AlsoThoseThatPeersGaveIt) {
+  NodeDescription former = nodes["s0r0"].description;
+  former.info.address = "former:1";
+  nodes["s0r1"].leased = {{"s0r0", 1}, {PlaceOf(former), 1}};
+  Run(10s);
+  EXPECT_GT(TimeToRemove(), kPeerLease);
 }
 
 TEST_P(RemovalTest, ItOutwaitsTheLeaseThatAnOldLeaderMayStillGive) {

@@ -350,7 +350,8 @@ Status ForgetRouter(Term& term, const std::string& name) {
 
 void RegisterNodes(const Term& term, Catalog& catalog) {
   for (const auto& [name, node] : term.fleet.nodes()) {
-    if (!node.report) continue;
+    // The old listing is all that would tell the next leader of that lease.
+    if (!node.report || term.fleet.HasLeasedToNamesake(name)) continue;
     const auto [member, is_new] = catalog.members.try_emplace(name);
     NodeDescription& listed = member->second.node;
     if (listed == node.report->node) continue;

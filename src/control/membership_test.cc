@@ -69,6 +69,8 @@ TEST(Membership, ANodeMayChangeAddressButTwoMayNotShareAName) {
   EXPECT_THAT(cluster.GetStatus().warnings, ElementsAre(::testing::HasSubstr("at s0r0:1 and twin:1")));
   cluster.nodes["s0r0"].running = false;
   cluster.Run(3s);
+  EXPECT_EQ(cluster.Saved().members["s0r0"].node.info.address, "s0r0:1") << "it may still have a lease";
+  cluster.Run(kHeartbeatHold + kNodeLease - 3s);
   EXPECT_EQ(cluster.Saved().members["s0r0"].node.info.address, "twin:1");
 }
 

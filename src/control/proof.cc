@@ -79,6 +79,20 @@ bool IsMissedAsWitness(const Term& term, const std::string& name) {
   return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
 }
 
+// One that has restarted at another address may have a copy of the disk, while the original makes a majority
+// with the silent ones. So that calls for an election, which is a cold start.
+bool RestsOnMovedWitness(const Term& term) {
+  const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term, *term.saved, witness); };
+  const auto is_original = [&](const WitnessId& witness) {
+    if (!is_live(witness)) return false;
+    const Heartbeat& report = *term.fleet.LiveReport(witness.name);
+    const auto listed = term.saved->members.find(witness.name);
+    return !report.catching_up || listed == term.saved->members.end() ||
+           listed->second.node.info.address == report.node.info.address;
+  };
+  return HasMajority(*term.saved, is_live) && !HasMajority(*term.saved, is_original);
+}
+
 std::vector<std::string> FindMovedWitnesses(const Catalog& offered, const Catalog& known) {
   return NameWitnesses(offered, [&](const WitnessId& witness) {
     const auto before = known.members.find(witness.name);
@@ -263,6 +277,9 @@ void Proof::Offer(Catalog catalog, bool in_force, const CatalogStamp& known) {
     // Promises to this ballot still hold, unless it has been used for a save.
     if (term_.saved || pending_ || stamp.ballot() >= term_.ballot) StartOver(stamp.revision.epoch);
     newest_ = offered;
+    for (const auto& [name, node] : term_.fleet.nodes()) {
+      if (node.report) term_.fleet.CompareWithListing(node.report->node, *newest_);
+    }
     if (term_.in_force && !newest_->Follows(term_.in_force->stamp)) PutInForce(nullptr, {});
     term_.fleet.ForgetIf([this](const Heartbeat& report) { return !Judge(report).ok(); });
   }
@@ -328,6 +345,7 @@ Status Proof::Admit(Heartbeat& heartbeat, HeartbeatReply& reply) {
   }
   if (refusal.ok()) {
     outsiders_.Remove(name);
+    if (newest_) term_.fleet.CompareWithListing(heartbeat.node, *newest_);
     if (HighestBallot(heartbeat) > term_.ballot) StartOver(HighestBallot(heartbeat).epoch);
     return {};
   }
@@ -436,6 +454,7 @@ std::vector<std::string> Proof::Awaited() const {
 
 void Proof::Tick() {
   outsiders_.Advance(term_.now());
+  if (term_.saved && RestsOnMovedWitness(term_)) StartOver(term_.ballot.epoch);
   if (!term_.saved && !pending_) {
     if (newest_ && newest_->just_restored) ReviewRestoredOffer();
     SeekProof();

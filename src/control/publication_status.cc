@@ -174,8 +174,10 @@ std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const 
   for (const auto& [name, member] : term_.saved->members) {
     if (!term_.fleet.MayHaveLease(name) && !leased.Has(name)) continue;
     const Heartbeat* report = term_.fleet.LiveReport(name);
-    if (report == nullptr || report->required < number)
+    if (report == nullptr || report->required < number || term_.fleet.NamesakeMayHaveLease(name) ||
+        leased.HasNamesakeOf(report->node)) {
       return Cat("node ", name, " is moving its clients over");
+    }
   }
   return std::nullopt;
 }

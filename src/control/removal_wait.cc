@@ -38,6 +38,8 @@ std::optional<std::string> RemovalWait::AwaitedNode(const Term& term, bool has_p
   // Each lease that the leader gives now comes with the news too.
   const bool has_outwaited_leaders = term.now() - began_ > kNodeLease + kDeposedLeaderLingers;
   for (const auto& [name, member] : term.saved->members) {
+    if (!has_outwaited_leaders && fleet.NamesakeMayHaveLease(name)) return name;
+    if (fleet.IsUp(name) && leased.HasNamesakeOf(fleet.LiveReport(name)->node)) return name;
     if (fleet.IsUp(name) && known_since_.contains(name)) continue;
     // Without proof, most witnesses may be giving leases that the leader does not hear of.
     if (!has_proof || leased.Has(name) ||

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/node_place.h"
+
 namespace sheaf {
 namespace {
 
@@ -130,8 +132,10 @@ void Gossip::OnOtherCluster(const std::string& address, bool is_heir) {
 
 CatalogNews Gossip::OnAsked(CatalogNews news) {
   const Catalog& known = catalogs_.known();
-  if (!news.lessee.empty() && (news.stamp.cluster == known.stamp.cluster || news.stamp.cluster.empty()))
-    leases_.Grant(news.lessee, news.stamp.published, known.stamp.published, context_.host.Now());
+  for (const std::string& lessee : {news.lessee, news.lessees_place}) {
+    if (!lessee.empty() && (news.stamp.cluster == known.stamp.cluster || news.stamp.cluster.empty()))
+      leases_.Grant(lessee, news.stamp.published, known.stamp.published, context_.host.Now());
+  }
   if (!news.catalog.empty()) {
     const Result<Catalog> offered = ReadCatalog(news.catalog.span());
     if (offered.ok() && !HearCaller(*offered)) news = {.stamp = news.stamp};
@@ -169,9 +173,16 @@ bool Gossip::left_behind() const {
 // witness.
 bool Gossip::Abstains() const {
   if (!link_.refusal().ok() || HasMetHeir()) return true;
-  if (disputed_ == catalogs_.known().stamp) return true;
+  if (disputed_ == catalogs_.known().stamp || IsListedElsewhere()) return true;
   const Witness::Lead lead = witness_.LeadOver(catalogs_.known());
   return lead.in_nodes || (lead.in_versions && context_.host.LeaseNow() >= link_.lease_end());
+}
+
+// A copy of its disk may be voting there.
+bool Gossip::IsListedElsewhere() const {
+  const auto listed = catalogs_.known().members.find(context_.name());
+  return listed != catalogs_.known().members.end() &&
+         listed->second.node.info.address != context_.options.self.info.address;
 }
 
 // The loss of a node that has been frozen may have been accepted meanwhile, as if it had stopped.
@@ -352,8 +363,11 @@ void Gossip::Ask(const std::string& address, bool stranger, const std::shared_pt
     }
     if (--round->pending == 0) EndRound(*round);
   };
-  const bool may_vouch = catalogs_.DiskFits().ok() && !IsGivenUp();
-  const CatalogNews question{.stamp = catalogs_.known().stamp, .lessee = may_vouch ? context_.name() : ""};
+  CatalogNews question{.stamp = catalogs_.known().stamp};
+  if (catalogs_.DiskFits().ok() && !IsGivenUp()) {
+    question.lessee = context_.name();
+    question.lessees_place = PlaceOf(context_.options.self);
+  }
   context_.host.CallMessage<CatalogNews>(address, kCompareCatalogs, question, kCompareTimeout, on_reply);
 }
 

@@ -40,6 +40,9 @@ class Gossip {
   // Answers kCompareCatalogs.
   CatalogNews OnAsked(CatalogNews news);
 
+  // Whether the catalog has this node at another address.
+  bool IsListedElsewhere() const;
+
   // As in ControllerLink.
   void OnOtherCluster(const std::string& address, bool is_heir);
   // As in Heartbeat.

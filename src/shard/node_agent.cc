@@ -470,10 +470,7 @@ Status NodeAgent::KnowsItsDuties() const {
 }
 
 void NodeAgent::NoteListing() {
-  const std::map<std::string, Member>& members = catalogs_.known().members;
-  const auto listed = members.find(context_.name());
-  if (listed != members.end() && listed->second.node.info.address != context_.options.self.info.address)
-    found_by_readers_at_ = context_.host.Now() + kMoveReachesReaders;
+  if (gossip_.IsListedElsewhere()) found_by_readers_at_ = context_.host.Now() + kMoveReachesReaders;
 }
 
 Status NodeAgent::CheckReturned() const {

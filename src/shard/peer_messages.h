@@ -34,7 +34,9 @@ struct CatalogNews {
   bool catching_up = false;             // it has had no lease since it started, perhaps on an old disk
   bool abstains = false;                // its catalog may be out of date, so its answer gives no lease
   Uid incarnation;                      // of the sender, who may turn out to be the caller itself
-  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt, lessee, catching_up, abstains, incarnation)
+  std::string lessees_place;            // as PlaceOf gives it, since a namesake must not speak for the lessee
+  SHEAF_FIELDS(stamp, catalog, checksums, disk, in_doubt, lessee, catching_up, abstains, incarnation,
+               lessees_place)
 };
 
 struct FindCopy {

@@ -1,5 +1,6 @@
 // When a node may answer without a mark, and whose catalog it believes.
 #include "protocol/leader_notice.h"
+#include "protocol/node_place.h"
 #include "sim/test_nodes.h"
 
 namespace sheaf::sim {
@@ -14,6 +15,7 @@ class NodeLeaseTest : public NodeTest {
       if (!leads_) return reply(Status(Code::kNotLeader, "no leader"));
       const Heartbeat heartbeat = *Decode<Heartbeat>(request);
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
+      leased_[heartbeat.node.info.name] = heartbeat.leased;
       failing_[heartbeat.node.info.name] = heartbeat.witness.failing;
       HeartbeatReply answer = answer_;
       if (heartbeat.known != catalog().stamp) answer.catalog = Encode(catalog());
@@ -74,6 +76,7 @@ class NodeLeaseTest : public NodeTest {
   HeartbeatReply answer_{.session = 1, .promise = Ballot{1, 0}, .vouches = true};
   std::map<std::string, Uid> disks_;
   std::map<std::string, bool> failing_;
+  std::map<std::string, LeasedVersions> leased_;
 };
 
 TEST_F(NodeLeaseTest, WitnessesThatHaveStoredTheirOwnReplacementVouchNoMore) {
@@ -107,6 +110,21 @@ TEST_F(NodeLeaseTest, ANodeThatIsNotListedHasNoLease) {
   Lead();
   ASSERT_EQ(unlisted.agent().catalog().stamp, catalog().stamp);
   EXPECT_TRUE(MayBeStale(unlisted.health()));
+}
+
+TEST_F(NodeLeaseTest, AWitnessTellsTheLeaderWhichProcessItVouchesFor) {
+  network_.Cut("a", "test");
+  Lead();
+  EXPECT_THAT(leased_["b"], testing::Contains(testing::Key(PlaceOf({.info = infos_[0]}))));
+}
+
+TEST_F(NodeLeaseTest, OneThatIsListedElsewhereHasNoVoteOfItsOwn) {
+  catalog().members.at("a").node.info.address = "elsewhere";
+  ++catalog().stamp.revision.sequence;
+  Lead();
+  nodes_[2]->Kill(/*power_cut=*/false);
+  LoseLeader();
+  EXPECT_EQ(CountUnmarked(), 0);
 }
 
 TEST_F(NodeLeaseTest, AWitnesssWordIsAsOldAsTheQuestion) {
