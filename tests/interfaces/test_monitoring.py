@@ -35,13 +35,14 @@ def test_the_alert_rules_fire_when_they_should() -> None:
 def test_every_role_is_ready_and_exports_what_the_alerts_and_the_manual_name(
     cluster: Cluster, client: sheaf.Client, table: str
 ) -> None:
+    addresses = http_addresses(cluster).values()
+    wait_until(lambda: set(map(readiness_at, addresses)) == {"ready\n"})
     sheaf.publish(cluster, {table: np.ones((1, 1), np.uint8)})
     client.lookup({table: [0]}, deadline_ms=DEADLINE_MS)
     wait_until(lambda: f'"{table}"' in get(http_addresses(cluster)[cluster.status()["leader"]], "/metrics"))
-    addresses = http_addresses(cluster).values()
-    wait_until(lambda: set(map(readiness_at, addresses)) == {"ready\n"})
     exported: set[str] = set()
     for address in addresses:
+        assert readiness_at(address) == "ready\n"
         metrics = get(address, "/metrics")
         run("promtool", "check", "metrics", input=metrics)
         exported |= set(re.findall(r"\bsheaf_\w+", metrics))
