@@ -95,6 +95,29 @@ TEST_F(CopyTest, APeerThatIsShortOfMemorySendsTheSameChunks) {
   EXPECT_EQ(chunks(Version(1).get()), difference);
 }
 
+TEST_F(CopyTest, AScanThatIsGivenUpGivesItsMemoryBackAndCanStillGoOn) {
+  for (const Duration patience : {Duration(24h), Duration()}) {
+    node_.options.scan_patience = patience;
+    node_.Restart();
+    const size_t room = MemoryRoom();
+    const ScanCursor next = Version(2)->Scan({}, 100).next;
+    const std::string second(AsText(Encode(Version(2)->Scan(next, 100))));
+    node_.store->Scrub(1);
+    EXPECT_EQ(room - MemoryRoom(), patience == 0s ? 0 : 999 * sizeof(uint64_t));
+    EXPECT_EQ(AsText(Encode(Version(2)->Scan(next, 100))), second);
+  }
+}
+
+TEST(Scan, LeavesTheStoreAllThatItsLimitAllows) {
+  constexpr uint64_t kRows = 100'000;
+  const TestMemoryLimit container(4);
+  Node node({.memory_limit_bytes = 3'400'000});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, 1)}}));
+  ASSERT_GT(MemoryRoom(), kRows * 9);  // The whole order would fit.
+  ASSERT_FALSE(node.store->Find(Key(1))->Scan({}, 100).done);
+  ASSERT_OK(node.store->BeginDraft(Key(2), node.options.memory_limit_bytes - node.store->usage().memory_bytes));
+}
+
 TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {
   constexpr uint64_t kHuge = ~uint64_t{0};
   EXPECT_TRUE(Version(2)->Scan({.table = 77}, 100).done);

@@ -98,6 +98,7 @@ ScanOrders::Source DifferenceOf(const Snapshot& target, const Snapshot* base) {
   return {.most_ids = target.digest().rows + (base != nullptr ? base->digest().rows : 0),
           .expected_ids = base != nullptr ? 0 : target.digest().rows,
           .seed = target.view().seed,
+          .spare_bytes = target.arena().heap().UnclaimedBytes(),
           .list = std::bind_front(VisitDifferingIds, std::cref(target), base)};
 }
 

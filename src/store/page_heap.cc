@@ -150,6 +150,12 @@ Status PageHeap::Admit(uint64_t bytes) const {
   return AdmitLocked(bytes);
 }
 
+uint64_t PageHeap::UnclaimedBytes() const {
+  const std::scoped_lock lock(mutex_);
+  const uint64_t limit = LimitNow(limit_bytes_);
+  return limit - std::min(limit, used_bytes_ + reserved_bytes_);
+}
+
 void PageHeap::set_limit_bytes(uint64_t bytes) {
   const std::scoped_lock lock(mutex_);
   limit_bytes_ = bytes;

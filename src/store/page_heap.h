@@ -44,6 +44,9 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   // or beside all else that the server holds.
   Status Admit(uint64_t bytes) const;
 
+  // How much more its own limit lets it take. 0 if it has none.
+  uint64_t UnclaimedBytes() const;
+
   void set_limit_bytes(uint64_t bytes);
   void set_reserved_bytes(uint64_t bytes);
 

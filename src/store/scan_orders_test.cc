@@ -67,6 +67,23 @@ TEST_F(ShortScanOrdersTest, AnyPieceIsThatOfTheWholeOrder) {
     EXPECT_TRUE(ReadsRightly(position, UINT64_MAX)) << position;
 }
 
+TEST(ScanOrders, CountsIdsBeforeItListsThem) {
+  for (const uint64_t expected_ids : {kIds, uint64_t{0}}) {
+    const TestMemoryLimit limit(16, 12);  // The whole order fits once, but not twice.
+    const size_t room = MemoryRoom();
+    size_t room_in_last_pass = 0;
+    const auto list = [&](const std::function<void(uint64_t)>& visit) {
+      room_in_last_pass = MemoryRoom();
+      for (uint64_t id = 0; id < kIds; ++id) visit(id);
+      return true;
+    };
+    ScanOrders orders;
+    ASSERT_TRUE(orders.Read(1, {.most_ids = kIds, .expected_ids = expected_ids, .list = list}, 0, 1));
+    EXPECT_EQ(room - room_in_last_pass, kIds * sizeof(uint64_t));
+    EXPECT_EQ(MemoryRoom(), room_in_last_pass);
+  }
+}
+
 TEST_F(ShortScanOrdersTest, DamageInALaterPassEndsTheScan) {
   ASSERT_TRUE(ReadsRightly(0, 100));
   is_damaged_ = true;

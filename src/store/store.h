@@ -19,6 +19,7 @@
 
 #include "model/records.h"
 #include "sheaf/status.h"
+#include "base/clock.h"
 #include "store/copy.h"
 #include "store/env.h"
 #include "store/seal_spec.h"
@@ -30,6 +31,7 @@ struct StoreOptions {
   uint64_t index_seed = RandomSeed();  // Whoever chooses IDs must not know it.
   // Called before a draft is refused memory, to release any handles of dropped copies that can be spared.
   std::function<void()> make_room = [] {};
+  Duration scan_patience = 30s;  // Scrub frees the sorted IDs of a scan that has asked for nothing this long.
   size_t threads = 1;  // The most that one call may use for loading or indexing many rows.
 };
 

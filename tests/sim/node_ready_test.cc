@@ -75,9 +75,24 @@ TEST_F(NodeReadyTest, ARollOntoEmptyDisksKeepsEveryVersionAndASealedDraft) {
   const Uid older = Publish(ChangeKind::kReplace, CountingRows(1000, 1000));
   const Uid current = Publish(ChangeKind::kReplace, CountingRows(1000, 2000));
   const Uid sealed = Seal(ChangeKind::kReplace, CountingRows(1000, 3000));
+  for (size_t node = 0; node < nodes_.size(); ++node) Restart(node);  // So none has its uploads.
   Roll(/*wipe=*/true);
   for (size_t node = 0; node < nodes_.size(); ++node)
     EXPECT_EQ(Cat(Read(node, older), ' ', Read(node, current), ' ', Read(node, sealed)), "1001 2001 3001");
+}
+
+// The draft may have to be sealed again, on another publisher's version.
+TEST_F(NodeReadyTest, ANodeThatLostTheUploadsOfASealedDraftIsUnreadyUntilThatEnds) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 1000));
+  const Uid sealed = Seal(ChangeKind::kPatch, {{1, 7}});
+  Restart(0);
+  EXPECT_FALSE(BecomesReady(0));
+  EXPECT_THAT(WhyUnready(0), HasSubstr("open draft"));
+  control_.Publish();
+  TellAll();
+  EXPECT_TRUE(BecomesReady(0));
+  EXPECT_EQ(Read(0, sealed), "7");
 }
 
 TEST_F(NodeReadyTest, ServesTheCurrentVersionFirstButIsReadyOnlyWithAll) {
