@@ -14,12 +14,12 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "base/log_hook.h"
+#include "base/memory_ledger.h"
 #include "base/metrics.h"
 #include "base/reserve.h"
 #include "base/start_thread.h"
 #include "base/status.h"
 #include "base/thread.h"
-#include "net/revocations.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -33,6 +33,7 @@ using Certificates = std::unique_ptr<STACK_OF(X509), FreeCertificates>;
 constexpr Duration kReadPatience = 20ms;
 constexpr Duration kHungAfter = 5s;
 constexpr Duration kWarnEvery = 6h;
+constexpr size_t kParsingBytesPerByte = 3;  // of a file with a long revocation list
 constexpr int64_t kReplaceAheadSeconds = 5;  // of a bundled authority's end: several looks at the files
 
 std::unique_ptr<BIO, decltype(&BIO_free)> Open(std::string_view pem) {
@@ -196,9 +197,9 @@ int64_t ChainEnd(X509* holder, const Certificates& own, const Certificates& auth
 }
 
 // Whether every way from `authority` up through `all` meets a revoked certificate.
-bool IsRevoked(X509* authority, const Certificates& all, const std::set<std::string>& serials,
+bool IsRevoked(X509* authority, const Certificates& all, const Revocations& serials,
                int steps = 6) {
-  if (serials.contains(SerialOf(authority))) return true;
+  if (serials.Contains(SerialOf(authority))) return true;
   const auto signed_it = [&](X509* issuer) { return Signed(issuer, authority); };
   if (steps == 0 || IsRoot(authority) || !Any(all, signed_it)) return false;
   return !Any(all,
@@ -341,7 +342,7 @@ Result<int64_t> EndUnixSeconds(std::string_view pem) {
 Grant AuthorityEnds::Limit(Grant peer) const {
   if (const auto end = unix_s.find(peer.authority); end != unix_s.end())
     peer.expires_unix_s = std::min(peer.expires_unix_s, end->second);
-  if (revoked.contains(peer.serial)) peer.expires_unix_s = Grant::kRevoked;
+  if (revoked.Contains(peer.serial)) peer.expires_unix_s = Grant::kRevoked;
   return peer;
 }
 
@@ -354,7 +355,7 @@ Result<Keys> Keys::Load(const Credentials& files, const PemTexts& texts, Role ro
   SHEAF_ASSIGN(const Certificates authorities, ParseFile(files.ca, texts.ca));
   SHEAF_ASSIGN(const Certificates own, ParseFile(files.cert, texts.cert));
   ListOwnIssuers(own, authorities);
-  Result<std::set<std::string>> revoked = ParseRevocations(texts.ca);
+  Result<Revocations> revoked = Revocations::Parse(texts.ca);
   if (!revoked.ok()) return Unusable(files.ca, revoked.status().message());
   keys.ends->revoked = *std::move(revoked);
   X509_STORE* trusted = SSL_CTX_get_cert_store(context);
@@ -487,6 +488,7 @@ std::optional<Status> Keyring::Look(const std::string& cluster_name, Time now) {
 Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
   if (const auto keys = current(); texts.Checksum() == keys->checksum && time(nullptr) < keys->reload_unix_s)
     return {};
+  SHEAF_TRY(MemoryAccount().Check(kParsingBytesPerByte * texts.ca.size(), /*is_large=*/false).Within(files_.ca));
   Credentials files = files_;
   files.cluster = cluster_name;
   SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));

@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "net/revocations.h"
 #include "net/security.h"
 
 namespace sheaf {
@@ -35,7 +36,7 @@ struct AuthorityEnds {
   Grant Limit(Grant peer) const;
 
   std::map<std::string, int64_t> unix_s;  // by Grant::authority
-  std::set<std::string> revoked;          // by Grant::serial
+  Revocations revoked;
 };
 
 // The three files, as they were at one time. Immutable.

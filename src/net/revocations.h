@@ -1,9 +1,10 @@
 // The revocation lists in a file of authorities.
 #pragma once
 
-#include <set>
+#include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "sheaf/status.h"
 
@@ -14,8 +15,19 @@ namespace sheaf {
 // Names one certificate as a list does: by its issuer and its serial number.
 std::string SerialOf(const x509_st* certificate);
 
-// Each SerialOf that the lists in `pem` name. The file is what the process trusts, so a list counts whoever
-// signed it, and never lapses.
-Result<std::set<std::string>> ParseRevocations(std::string_view pem);
+// The certificates that some lists name, in eight bytes each.
+class Revocations {
+ public:
+  // The file is what the process trusts, so a list in `pem` counts whoever signed it, and never lapses.
+  static Result<Revocations> Parse(std::string_view pem);
+
+  // `serial` is a SerialOf.
+  bool Contains(std::string_view serial) const;
+
+ private:
+  bool AddList(std::string_view der);
+
+  std::vector<uint64_t> checksums_;  // sorted
+};
 
 }  // namespace sheaf

@@ -18,6 +18,7 @@
 
 #include "base/log_hook.h"
 #include "base/metrics.h"
+#include "base/test_memory_limit.h"
 #include "net/keyring.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
@@ -133,18 +134,20 @@ class SecurityTest : public testing::Test {
   }
 
   void AppendList(const std::string& path, const std::string& issuer, const std::string& signer,
-                  uint64_t serial) {
+                  uint64_t serial, uint64_t count = 1) {
     const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(X509_CRL_new(), X509_CRL_free);
     X509* authority = holders_.at(issuer).certificate.get();
     X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority));
     X509_CRL_set1_lastUpdate(list.get(), X509_get0_notBefore(authority));
     const std::unique_ptr<ASN1_INTEGER, decltype(&ASN1_INTEGER_free)> number(ASN1_INTEGER_new(),
                                                                              ASN1_INTEGER_free);
-    ASN1_INTEGER_set_uint64(number.get(), serial);
-    X509_REVOKED* entry = X509_REVOKED_new();
-    X509_REVOKED_set_serialNumber(entry, number.get());
-    X509_REVOKED_set_revocationDate(entry, X509_getm_notBefore(authority));
-    X509_CRL_add0_revoked(list.get(), entry);
+    while (count-- > 0) {
+      ASN1_INTEGER_set_uint64(number.get(), serial + count);
+      X509_REVOKED* entry = X509_REVOKED_new();
+      X509_REVOKED_set_serialNumber(entry, number.get());
+      X509_REVOKED_set_revocationDate(entry, X509_getm_notBefore(authority));
+      X509_CRL_add0_revoked(list.get(), entry);
+    }
     ASSERT_GT(X509_CRL_sign(list.get(), holders_.at(signer).key.get(), EVP_sha256()), 0);
     const File file(BIO_new_file(path.c_str(), "a"), BIO_free);
     PEM_write_bio_X509_CRL(file.get(), list.get());
@@ -319,6 +322,43 @@ TEST_F(SecurityTest, AListThatAnotherKeySignedDoesNotSpoilTheFile) {
   const Credentials files = Of({"node"});
   AppendList(files.ca, "ours", /*signer=*/"sibling", /*serial=*/1234);
   EXPECT_TRUE(Security::LoadForServer(files, Role::kShard, "n").ok());
+}
+
+TEST_F(SecurityTest, ALongListTakesLittleMemoryAndAnEmptyOneRevokesNothing) {
+  constexpr uint64_t kEntries = 10'000;
+  const Credentials files = Of({"node"});
+  AppendList(files.ca, "ours", "ours", /*serial=*/0, /*count=*/0);
+  ASSERT_TRUE(Security::LoadForServer(files, Role::kShard, "n").ok());
+  AppendList(files.ca, "ours", "ours", /*serial=*/1000, kEntries);
+  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  const size_t before = heap();
+  const Result<Security> loaded = Security::LoadForServer(files, Role::kShard, "n");
+  ASSERT_TRUE(loaded.ok());
+  EXPECT_LT(heap(), before + (40 * kEntries));
+  AppendList(files.ca, "ours", "ours", /*serial=*/0, kEntries);
+  EXPECT_THAT(Security::LoadForServer(files, Role::kShard, "n").status().message(), HasSubstr("is revoked"));
+}
+
+TEST_F(SecurityTest, AFullServerTakesAShortListAtOnceAndALongOneWhenItHasRoom) {
+  const Credentials files = Of({"node"});
+  Keyring keyring(files, Role::kShard, *Keys::Load(files, *PemTexts::Read(files), Role::kShard, false));
+  Time now = Now();
+  const auto takes_its_files = [&] {
+    const uint64_t wanted = PemTexts::Read(files)->Checksum();
+    const Code before = keyring.trouble().code();
+    // A look's read goes on by itself, and is not overdue while `now` stands still.
+    for (now += 2s; keyring.current()->checksum != wanted && keyring.trouble().code() == before;)
+      keyring.Refresh("", now);
+    return keyring.current()->checksum == wanted;
+  };
+  const TestMemoryLimit full(16, 16);
+  AppendList(files.ca, "ours", "ours", /*serial=*/1000);
+  EXPECT_TRUE(takes_its_files());
+  AppendList(files.ca, "ours", "ours", /*serial=*/1000, /*count=*/5000);
+  ASSERT_FALSE(takes_its_files());
+  EXPECT_THAT(keyring.trouble().message(), HasSubstr("short of memory"));
+  TestMemoryLimit::Set(16);
+  EXPECT_TRUE(takes_its_files());
 }
 
 TEST_F(SecurityTest, KnownGapAForgedListRevokes) {
