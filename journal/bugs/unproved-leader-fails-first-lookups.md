@@ -16,6 +16,10 @@ Each new default client's first lookup failed with "only a cut-off server answer
 **Cost.** In that state, and beside a silent node, connecting takes 260 ms longer. The client keeps those connections, as it would have after its first lookup.
 
 **Left.** A client that was connected before the doubt began, or has too few descriptors for the nodes, still loses its lookups with short deadlines for 250 ms, once. It cannot tell a paused node from one that is about to give a newer version.
-`DialledOpinionTest.ALookupWithNoTimeForTheHandshakeFails` pins that.
+`DialledOpinionTest.KnownGapThoughThatOneIsPaused…` pins that.
+
+**An attempt at it,** in `experiments/last-outages`, made do with the doubt once any node had doubted too. In 600 seeds of the partition simulation, 22,002 lookups missed their deadline in place of 22,593.
+But the first node to greet is the nearest, and may be cut off with the router, so it brings back [the stale answer](handshake-outlasts-doubt.md) while sound nodes are in reach. `ButNotWhileAnotherIsStillBeingDialled` fails with it.
+Until the deadline the two runs are the same, so one of them must lose.
 
 **Test.** `Paths.AClientDialsTheNodesAsItConnectsOnlyIfAllAreInDoubt`.

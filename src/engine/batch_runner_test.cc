@@ -1860,7 +1860,23 @@ TEST_F(DialledOpinionTest, OrTheNodeDoubtsToo) {
   EXPECT_TRUE(asked.is_marked());
 }
 
-TEST_F(DialledOpinionTest, OrTheDialHasMetWithSilence) {
+// The first node to greet is the nearest, and so may be cut off with the router.
+TEST_F(DialledOpinionTest, ButNotWhileAnotherIsStillBeingDialled) {
+  const Asked& asked = AskAndBeDoubted({.deadline = 12ms});
+  Connect(1);
+  for (int i = 0; i < 12; ++i, Wait(1ms)) AnswerAllInDoubt();
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+}
+
+// So far, this is the same run.
+TEST_F(DialledOpinionTest, KnownGapThoughThatOneIsPausedAndWillNeverGreet) {
+  const Asked& asked = AskAndBeDoubted({.deadline = 100ms});
+  Connect(1);
+  for (int i = 0; i < 100; ++i, Wait(1ms)) AnswerAllInDoubt();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(asked.is_marked()), "is_marked");
+}
+
+TEST_F(DialledOpinionTest, ItWillDoOnceTheDialHasMetWithSilence) {
   AskAndBeDoubted({.deadline = 12ms});
   Wait(HedgedCaller::kSilence);
   const Asked& later = Ask("wide", 1, {.deadline = 100ms});
