@@ -207,6 +207,7 @@ The manual lists [what is still open](../README.md#known-issues).
 | [second-pass-tests-reviewed](second-pass-tests-reviewed.md) | 2027-01-09 | The tests that became weaker after `50b1e735`, and which were restored |
 | [suspected-outages](suspected-outages.md) | 2027-01-07 | Outages that were suspected, and what came of each |
 | [suspected-losses](suspected-losses.md), [leads-audited](leads-audited.md) | 2027-01-08 | Which suspicions of a loss or a wrong answer were tried, and which were not |
+| [holes-and-crashes-audited](holes-and-crashes-audited.md) | 2027-01-10 | The outcome of each security bug and crash, known or suspected |
 | [tests-on-a-stalled-machine](tests-on-a-stalled-machine.md) | 2027-01-08 | How to find the tests that race a timer |
 | [new-exceptions](new-exceptions.md) | 2027-01-08 | Why each exception that the guarantees have gained stays |
 | [planted-bugs](planted-bugs.md) | 2027-01-08 | Two planted bugs got past random faults, so fixed drills bring their moments about |

@@ -10,6 +10,7 @@ It matched most to an entry or to a test by name, without rerunning the case, an
 | Lead | How | Result |
 |---|---|---|
 | A folder's sync fails while a copy is replaced | Real nodes, and a test | **Lost a copy.** [Fixed](bugs/failed-replacement-loses-set-aside-copy.md). |
+| A reload ignores `memory_limit_bytes` | A real node in a cgroup | **Killed at every start.** [Fixed](bugs/reload-gets-node-killed.md). |
 | Two slashes in an S3 path | The real command | **Wrong rows.** [Fixed](bugs/s3-two-slashes.md). |
 | `OnRefusal` reads freed memory | AddressSanitizer | Real, and [already fixed](bugs/parked-lookups-abort.md). It now has a test. |
 | A full disk deletes before its catalog is stored | Simulation | An outage. [Open](bugs/full-disk-survivor-names-deleted-version.md). |
@@ -44,7 +45,6 @@ The testers themselves tried counts near 2^64, `--parts 0`, paged S3 listings, p
 
 ## Still untried
 
-- **Could crash:** a reload with no draft open ignores `memory_limit_bytes`. A start does too, but [has run in a real cgroup](in-a-memory-cgroup.md).
 - **Could lose data or give wrong rows, on systems that were not run:** XFS and btrfs, etcd 3.5 and 3.6, Amazon's S3, a real NFS share, and GPU tensors.
 - **Could lose a node's copies:** a power cut soon after somebody else made the data folder, whose entry in its parent Sheaf does not sync.
 - **Could only cost time:** large gRPC answers beside short lookups, a very large router cache's samples and its drop, mending that restarts a sweep, and one partial answer that was seen just after a partition healed.

@@ -20,5 +20,4 @@ Three of its leads were bugs: [a slow disk](bugs/slow-disk-holds-up-deltas.md), 
 ## Leads that nobody has followed
 
 - When one zone drops large packets, publishing stopped for 19 s in two tries of seven. [The leader behind such a hole](bugs/leader-behind-mtu-hole-keeps-lead.md) may be only partly mended.
-- A router with 256 MiB served 20 to 50% fewer large answers than at `50b1e735`, in one noisy run.
 - By reading: a late snapshot's sealed, unpublished copy may never be freed; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.

@@ -25,4 +25,7 @@ fewer rows. The node's limit counts real bytes, so it refuses rather than dies. 
 On four shards of 40 MB, 500 rows of 64 KiB with IDs picked through `explain` took 33 MB of one shard, and another model's rebuild got `no_space`. With the IDs 0 to 499 it
 was published. 633 chosen rows were refused with `no_space`. Every node stayed up, and the other model's lookups were exact throughout.
 
-**Test.** `test_one_models_held_versions_leave_room_for_anothers_rebuild`.
+**An attempt at rebuilds.** Every draft was made to leave room for the largest rebuild of another model, as further held versions do. That passed the expected failure.
+But on nodes of 40 MB it refused Tuesday's model of 16 MB beside Monday's, which is never rebuilt. The manual advises just such rollouts, and a node cannot tell which model will be rebuilt. It was not kept.
+
+**Tests.** `test_one_models_held_versions_leave_room_for_anothers_rebuild`. `test_one_models_publisher_leaves_room_for_anothers_rebuild` is expected to fail.

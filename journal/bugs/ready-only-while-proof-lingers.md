@@ -11,4 +11,4 @@ Going by `witnesses_lost` was rejected, since it comes only after `replace_after
 **Cost.** One appended field.
 
 **Tests.** `RecoveryTest.EmptyDisksBesideADeadWitnessGetReadyHoweverFarApartTheyStart` and `ALeaderThatHasLostItsWitnessesLetsARestartedNodeGetReady…`.
-`test_every_role_is_ready…` asked each process only once, and now waits for it.
+`test_every_role_is_ready…` asked each process only once, and now first waits for its start.

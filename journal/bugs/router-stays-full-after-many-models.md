@@ -9,7 +9,17 @@ Most lay at the ends of glibc's heaps, which `malloc_trim` leaves alone, and whi
 
 Trimming only once memory is short was weighed, but a heap is trimmed only by its own thread's next free, and a router that refuses everything frees nothing. Fewer heaps would make the threads wait for each other.
 
-**Cost.** In a container, a block above a 2,048th of the limit is mapped anew each time, unless a pool has it. With over 16 threads, each pool is smaller. Neither was timed.
+**Cost.** In a container, a block above a 2,048th of the limit is mapped anew each time, unless a pool has it. With over 16 threads, each pool is smaller.
+Four clients asked one router for answers of 4 MB, on four cores. Both builds were `-O3`, and ran alternately, three times for 8 s each.
+
+| Container | Build | Answers | Page faults, and system time, for each |
+|---|---|---|---|
+| 256 MiB | `50b1e735` | 1,152 to 1,263 | 68 to 75, 3.3 to 3.7 ms |
+| | `763d0d77` | 1,032 to 1,060 | 843 to 860, 6.4 to 6.6 ms |
+| 4 GiB | `50b1e735` | 1,294 to 1,374 | 5 to 6, 2.9 to 3.2 ms |
+| | `763d0d77` | 1,225 to 1,367 | 5, 2.9 to 3.3 ms |
+
+So a router that small gives 10 to 18% fewer such answers, and refuses none. The faults fit these bounds, which stay.
 
 **Wrong guess.** That the pools were all of it. Bounding them alone changed nothing, since what they let go stayed with glibc.
 
