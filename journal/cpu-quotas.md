@@ -28,3 +28,5 @@ The price is that publishing under such a quota takes about 1.7 times as long. `
 it used 0.04 to 0.07, and without the pacing 0.11 to 0.41.
 
 Routers do not pace the filling of their caches, and were not measured under a quota.
+
+The outside check needs eight quiet cores. On cores that compilers kept full, it had 46% inside 12 ms, with 53 throttled periods, and its control, with no quota at all, failed too, at 88%. So such a failure shows nothing about the pacing.

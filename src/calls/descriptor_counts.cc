@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 constexpr Duration kShortageLasts = 2s;
+constexpr Duration kShortageIsRemembered = 10min;
 constexpr size_t kLinksPerOneGivenBack = 8;
 
 constinit DescriptorCounts of_process;
@@ -24,6 +25,10 @@ void DescriptorCounts::NoteShortage(Time now) {
   const size_t held = links;
   most_in_shortage_ = std::max<size_t>(held - (held / kLinksPerOneGivenBack), 1);
   short_until_ = now + kShortageLasts;
+}
+
+bool DescriptorCounts::WasShortLately(Time now) const {
+  return now - kShortageIsRemembered < short_until_.load();
 }
 
 size_t DescriptorCounts::MostLinks(size_t ration, Time now) const {

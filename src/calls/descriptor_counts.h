@@ -17,6 +17,8 @@ class DescriptorCounts {
   void NoteShortage(Time now);
   // How many links there may be under the `ration`. Just after a shortage, it leaves the host some.
   size_t MostLinks(size_t ration, Time now) const;
+  // If so, there is a ration, however little is wanted.
+  bool WasShortLately(Time now) const;
 
   std::atomic<size_t> links = 0;  // with a connection
   std::atomic<size_t> wanted = 0;

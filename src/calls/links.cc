@@ -319,7 +319,9 @@ void Links::DialLater(PeerId peer, const Status& why) {
   if (std::exchange(link.failure, why).ok())
     LogWarning(link.ready ? "lost " : "cannot reach ", NameOf(peer), ": ", why.message());
   if (link.ready) HurryOthers();
-  if (wanted_.ration && IsForLackOfDescriptors(why)) DescriptorCounts::OfProcess().NoteShortage(Now());
+  // A few links are not what the host is short of.
+  DescriptorCounts& counts = DescriptorCounts::OfProcess();
+  if ((wanted_.ration || counts.links > kFewPeers) && IsForLackOfDescriptors(why)) counts.NoteShortage(Now());
   link.was_silent = why.message() == kNoGreeting || why.message() == kWentSilent;
   Hang(link);
   DialAfter(peer, link.backoff.Next(random_));

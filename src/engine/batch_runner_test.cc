@@ -11,6 +11,7 @@
 #include <set>
 
 #include "calls/call_explainer.h"
+#include "calls/descriptor_counts.h"
 #include "engine/route_maker.h"
 #include "model/caller_messages.h"
 #include "model/refusals.h"
@@ -2166,6 +2167,27 @@ TEST_F(BatchRunnerTest, AnIdleClientIsRationedWhileTheProcessClientsTogetherWant
     Wait(1s);
     EXPECT_EQ(is_rationed_, other_files == 2);
   }
+}
+
+// Its host has left it too few descriptors.
+class ShortHostTest : public BatchRunnerTest {
+ protected:
+  ShortHostTest() {
+    most_connections_ = most_in_process_ = 1000;
+    Begin(LookupPath::kDirect);
+    DescriptorCounts::OfProcess().NoteShortage(now_);
+  }
+  ~ShortHostTest() override { DescriptorCounts::OfProcess().NoteShortage(Time() - 1h); }
+};
+
+TEST_F(ShortHostTest, TheClientIsRationed) {
+  Wait(2s);
+  EXPECT_TRUE(is_rationed_);
+}
+
+TEST_F(ShortHostTest, KnownGapAfterTenMinutesItTakesThemAllAgain) {
+  Wait(11min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rationed_), "is_rationed_");
 }
 
 TEST_F(BatchRunnerTest, BesideRoutersItHoldsNodesOnlyWhileTheProcessOtherClientsLeaveRoom) {

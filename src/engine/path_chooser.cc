@@ -132,7 +132,7 @@ size_t PathChooser::RoomInProcess() const {
 std::optional<size_t> PathChooser::Ration() const {
   if (options_.in_router || nodes_wanted_ == 0) return std::nullopt;
   const size_t room = RoomInProcess();
-  const bool is_too_much = nodes_wanted_ > options_.most_in_need || InProcess().wanted > room;
+  const bool is_too_much = was_short_ || nodes_wanted_ > options_.most_in_need || InProcess().wanted > room;
   return is_too_much ? std::optional(room) : std::nullopt;
 }
 
@@ -303,6 +303,7 @@ std::shared_ptr<const Candidates> PathChooser::CandidatesOf(const VersionRoutes&
 
 void PathChooser::Review(Time now) {
   next_review_ = now + kExcessReviewInterval;
+  was_short_ = InProcess().WasShortLately(now);
   const bool has_excess = std::ranges::any_of(known_ | std::views::values, [&](const Known& known) {
     return std::ranges::any_of(kGroups, [&](Group group) {
       return known.called_directly[group] && !IsAffordable(*known.version, group);

@@ -136,6 +136,7 @@ class PathChooser {
   size_t connections_wanted_ = 0;  // routers too
   size_t usual_connections_ = 0;   // to the groups that it calls directly, and not for a detour
   std::optional<size_t> ration_;
+  bool was_short_ = false;  // of descriptors, lately
   bool wanted_changed_ = false;
   int reviews_with_routers_ = 0;  // in a row
   Time next_review_;
