@@ -11,6 +11,11 @@ A longer timeout would have been another guess at the link, and would hold up th
 **Cost.** Up to three pings each time a window stays shut. The others wait one round trip longer, or three on a link slower than the pings.
 
 **What remains.** Behind a proxy, a slow ranker for which it opens no window in 0.5 s looks like a paused one. Waiting longer would hold up every other ranker behind a paused one.
-`GrpcServiceTest.KnownGapASlowCallerBehindAProxyLosesItsAnswerAtACutOver` shows it.
+`GrpcServiceTest.KnownGapASlowCallerBehindAProxyLosesItsAnswerAtACutOver` shows it. Two attempts were built, in `experiments/slow-grpc-callers`, and lost.
+
+| Attempt | The slow caller | The other one |
+|---|---|---|
+| Reset only when a waiting call has under 2 s left | Has longer to read | With a deadline of 10 s, it waited 8 s beside a paused ranker. A caller that stops reading must stall nobody. |
+| Let the newer answer pass, and reset nothing | Keeps its answer | It waited 0.75 s. But the connection then gives an older version after a newer one, and both calls may be one ranker's. |
 
 Test: `GrpcServiceTest.AnOlderAnswerThatHasNotReachedItsCallerIsNotReset`. The test caller of `NorDoesOneThatIsNotRead` now answers pings, as a proxy does.

@@ -9,11 +9,11 @@ A connection weighs at most a third, so that one answer may still exceed the bud
 
 | Option | Verdict |
 |---|---|
-| Admit whoever is below an equal share | The total then grows with the number of holders, to about eight times the budget. |
+| Admit whoever is below an equal share | Built later, in `experiments/slow-grpc-callers`. It passes the known gap, but callers then held 1,421 MiB of a budget of 256, where they hold 286 today. A later large lookup was still refused. |
 | A fixed quota for each caller | Any number of rankers may share a name and a host, as behind a proxy. |
 | Reset the largest holder when another is refused | Two sound large answers could then end each other for ever. |
 | Cap a connection's weight at a half | The largest answer would be refused beside any other. |
-| Leave room in proportion | Chosen. The others lost on paper. |
+| Leave room in proportion | Chosen. The three above lost on paper. |
 
 **Cost.** A single caller gets 94% of the budget. Callers are counted by a hash of 1,021 values, so that a reply takes no lock, and two may count as one.
 
