@@ -4,7 +4,7 @@
 
 **Cause.** Each thread of each model has a connection to every node, of 27 KB, which no budget counted.
 
-**Fix.** `EngineRoom` counts them before a model starts. Caches give way first, then a further model gets one thread, and at last it is not served, as when threads are short. The tester's router serves all 24, and peaks at 201 MiB.
+**Fix.** `EngineRoom` counts them before a model starts. Caches give way first, then a further model gets one thread, and at last it is not served, as when threads are short. [The first version](router-still-killed-by-models.md) counted too little.
 
 | Not taken | Why |
 |---|---|
@@ -13,4 +13,4 @@
 
 **Cost.** A model that got one thread keeps it until the router restarts. Nodes that join later add links to running models, for which only the caches make room; a restart counts them.
 
-**Test.** `LaterModelsGetOneThreadAndThenNoneAsTheirLinksFillTheMemory` and `CachesGiveWayToLinks`.
+**Test.** `SmallRouterTest` and `CachesGiveWayToEngines`.

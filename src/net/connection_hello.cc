@@ -68,11 +68,14 @@ Status Connection::OnHello(const Frame& frame) {
 Status Connection::TakePlace() {
   if (!accepted_ && OwnHello().role == Role::kClient) return {};  // the host's descriptors are its own affair
   ConnectionQuota& quota = ConnectionQuota::OfProcess();
-  if (!accepted_ || peer_.role != Role::kClient) {
-    quota.Exempt(place_);
-    return {};
+  Status admitted;
+  if (accepted_ && peer_.role == Role::kClient) {
+    admitted = quota.Admit(place_, socket_, peer_holder(), peer_host_);
+  } else {
+    if (accepted_ && peer_.role == Role::kRouter && OwnHello().role == Role::kShard)
+      admitted = quota.CheckRoomForRouter();
+    if (admitted.ok()) quota.Exempt(place_);
   }
-  Status admitted = quota.Admit(place_, socket_, peer_holder(), peer_host_);
   if (!admitted.ok()) SendLastWord(admitted.message(), Code::kUnavailable);
   return admitted;
 }

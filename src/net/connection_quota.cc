@@ -78,6 +78,12 @@ void ConnectionQuota::Exempt(Place& place) {
   ++exempt_count_;
 }
 
+Status ConnectionQuota::CheckRoomForRouter(const Means& means) const {
+  if (means.has_room || exempt_count_ < Assured(means)) return {};
+  return Error(Code::kOverloaded, "the node's memory allows no more than its ", exempt_count_.load(),
+               " connections of servers");
+}
+
 Status ConnectionQuota::Admit(Place& place, const Fd& socket, std::string_view name, std::string_view host,
                               const Means& means) {
   place.Release();

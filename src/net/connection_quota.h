@@ -63,6 +63,9 @@ class ConnectionQuota {
                const Means& means = Means::OfProcess());
   // For a connection between servers. It is never refused or displaced, but leaves clients one file less.
   void Exempt(Place& place);
+  // Before that, for a router's connection to this node. Routers make thousands, so kOverloaded if the memory
+  // is full.
+  Status CheckRoomForRouter(const Means& means = Means::OfProcess()) const;
 
  private:
   size_t Files(const Means& means) const;

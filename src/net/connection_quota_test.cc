@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/test_memory_limit.h"
+#include "net/rpc_client.h"
 #include "net/server.h"
 
 namespace sheaf {
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kTotal = 6;
 constexpr size_t kPlenty = 100;
+constexpr uint16_t kAsk = 1000;
 
 class ConnectionQuotaTest : public testing::Test {
  protected:
@@ -72,6 +74,24 @@ TEST_F(ConnectionQuotaTest, WithItsMemoryFullAServerTakesOnlyAFewAndSharesThose)
   TestMemoryLimit::Set(/*mebibytes=*/160, /*used_mebibytes=*/100);
   means = ConnectionQuota::Means::OfProcess();
   EXPECT_EQ(OpenAll("ranker", "a"), kPlenty);
+}
+
+TEST_F(ConnectionQuotaTest, ANodeWhoseMemoryIsFullTurnsRoutersAwayButNotOtherNodes) {
+  EventLoop loop("node");
+  Server node(loop, Security::Insecure({.role = Role::kShard, .name = "node"}));
+  node.Handle(kAsk, kAnyRight, [](const Bytes&, const Responder& responder) { responder.Send({}); });
+  node.AllowUnfounded({kAsk});
+  ASSERT_TRUE(node.Listen("127.0.0.1:0").ok());
+  const auto lets_in = [&](Role role) {
+    BlockingRpc rpc(Security::Insecure({.role = role, .name = "other"}));
+    return rpc.Call(node.address(), kAsk, Bytes(), 60s).ok();
+  };
+  std::array<ConnectionQuota::Place, 80> others;
+  for (ConnectionQuota::Place& other : others) ConnectionQuota::OfProcess().Exempt(other);
+  EXPECT_TRUE(lets_in(Role::kRouter));
+  const TestMemoryLimit limit(/*mebibytes=*/160, /*used_mebibytes=*/148);
+  EXPECT_FALSE(lets_in(Role::kRouter));
+  EXPECT_TRUE(lets_in(Role::kShard));
 }
 
 TEST_F(ConnectionQuotaTest, EachPlaceComesBackOnce) {

@@ -169,7 +169,7 @@ void Router::ListOnceConfirmed(Time asked_at, Time until, OnListed done) {
   check(models_->default_model());  // first, since its view says which others there are
   UpdateLease();
   models_->ForEach(check);
-  if (is_confirmed || Now() >= until) return done(Views(), !is_confirmed);
+  if (is_confirmed || Now() >= until) return done(Views(), !is_confirmed || !ServesEveryModel());
   loop_.After(kListRetryInterval,
               std::bind_front(&Router::ListOnceConfirmed, this, asked_at, until, std::move(done)));
 }
@@ -360,9 +360,13 @@ Status Router::CheckArrived() {
   SHEAF_TRY(reachability->Check());
   if (Now() < found_by_clients_at_.load())
     return {Code::kUnavailable, "a controller has yet to record its address, or clients to hear of it"};
-  const std::shared_ptr<const View> view = engine_.directory().view();
-  if (view && Views().size() > view->models.size()) return {};
+  if (ServesEveryModel()) return {};
   return {Code::kUnavailable, "it does not serve every model yet"};
+}
+
+bool Router::ServesEveryModel() {
+  const std::shared_ptr<const View> view = engine_.directory().view();
+  return view && Views().size() > view->models.size();
 }
 
 Status Router::Readiness() {

@@ -77,6 +77,7 @@ class Router {
   bool MayHaveMissed(uint64_t version) const;
   void UpdateArrival();
   Status CheckArrived();
+  bool ServesEveryModel();
   // The only way to ServedModels::Follow(), so that no engine starts under a lease that its listing has
   // ended.
   RouterState UpdateLease();

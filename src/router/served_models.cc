@@ -51,18 +51,20 @@ ServedModels::ServedModels(EngineOptions options, Security security, std::unique
     : options_(std::move(options)), security_(std::move(security)), default_(std::move(model)) {}
 
 EngineRoom ServedModels::Room() {
-  size_t threads = 0;
-  ForEach([&](ServedModel& model) { threads += model.engine.loops().size(); });
   const std::shared_ptr<const View> view = default_->engine.directory().view();
-  return {threads, view ? view->nodes.size() : 0};
+  EngineRoom room(view ? view->nodes.size() : 0, /*has_tls=*/security_.keys() != nullptr);
+  ForEach([&](ServedModel& model) { room.Add(model.engine.loops().size()); });
+  return room;
 }
 
 Result<std::unique_ptr<ServedModel>> ServedModels::StartNamed(const std::string& name, uint32_t serial) {
   EngineOptions options = options_;
   options.cluster.model = name;
-  options.threads = Room().ThreadsFor(options_.threads);
+  const EngineRoom room = Room();
+  options.threads = room.ThreadsFor(options_.threads);
   if (options.threads == 0)
     return Error(Code::kNoSpace, "its connections to the nodes do not fit in the router's memory");
+  SHEAF_TRY(CheckMemoryRoom(room.BytesFor(options.threads)));
   if (options.threads < options_.threads) {
     LogWarning("the model ", name, " gets one thread: memory is short for more connections to the nodes");
     options.cpus.clear();
@@ -102,7 +104,10 @@ bool ServedModels::Match(const View& view) {
     ended.reset();
     malloc_trim(0);  // The next model's threads use little of the heap that it leaves.
   }
-  for (const auto& [name, serial] : view.models) {
+  // The oldest first, so that a restart leaves each the room that it had.
+  std::map<uint32_t, std::string> by_age;
+  for (const auto& [name, serial] : view.models) by_age.emplace(serial, name);
+  for (const auto& [serial, name] : by_age) {
     if (std::ranges::count(named_, serial, &ServedModel::serial) > 0 || Now() < retry_at_) continue;
     Result<std::unique_ptr<ServedModel>> model = StartNamed(name, serial);
     if (!model.ok()) {

@@ -1,6 +1,9 @@
 #include "router/served_models.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
+
+#include <future>
 
 #include "base/test_memory_limit.h"
 #include "router/fake_cluster.h"
@@ -8,27 +11,67 @@
 namespace sheaf {
 namespace {
 
-// A thread's links to the 30 nodes take 840 KiB. Half of the memory holds seven threads', and three quarters
-// ten.
-TEST(ServedModels, LaterModelsGetOneThreadAndThenNoneAsTheirLinksFillTheMemory) {
-  FakeCluster cluster;
-  for (uint32_t serial = 1; serial <= 8; ++serial) cluster.ListModel(Cat("m", serial), serial);
-  const auto models = *ServedModels::Start(
-      {.cluster = {.seeds = {cluster.nodes[0]->address()}}, .router_name = "router", .threads = 2},
-      Security::Insecure({.role = Role::kRouter}));
-  ASSERT_TRUE(models->default_model().engine.WaitUntilReady(60s).ok());
-  const TestMemoryLimit limit(12);
-  EXPECT_EQ(models->Follow().version, 0);
-  std::vector<size_t> threads;
-  models->ForEach([&](ServedModel& model) { threads.push_back(model.engine.loops().size()); });
-  EXPECT_EQ(threads, (std::vector<size_t>{2, 2, 2, 1, 1, 1, 1}));
+// The process counts for 6 MiB of 24, an engine of eight threads for 2.7, and one of one thread for 1.4.
+class SmallRouterTest : public testing::Test {
+ protected:
+  SmallRouterTest() {
+    for (uint32_t serial = 1; serial <= 8; ++serial) cluster_.ListModel(Cat("m", 9 - serial), serial);
+  }
+
+  std::unique_ptr<ServedModels> StartModels() const {
+    auto models = *ServedModels::Start(options_, security_);
+    EXPECT_TRUE(models->default_model().engine.WaitUntilReady(60s).ok());
+    return models;
+  }
+
+  FakeCluster cluster_;
+  const EngineOptions options_{
+      .cluster = {.seeds = {cluster_.nodes[0]->address()}}, .router_name = "router", .threads = 8};
+  const Security security_ = Security::Insecure({.role = Role::kRouter});
+};
+
+TEST_F(SmallRouterTest, YoungerModelsGetOneThreadAndThenNoneAsEnginesFillTheMemory) {
+  const std::unique_ptr<ServedModels> models = StartModels();
+  const TestMemoryLimit limit(24);
+  models->Follow();
+  std::string threads;
+  models->ForEach(
+      [&](ServedModel& model) { threads += Cat(model.name, "=", model.engine.loops().size(), " "); });
+  EXPECT_EQ(threads, "default=8 m8=8 m7=1 m6=1 m5=1 m4=1 ");
 }
 
-TEST(EngineRoom, CachesGiveWayToLinks) {
+TEST_F(SmallRouterTest, NoModelStartsWhileOtherThingsFillTheMemory) {
+  const std::unique_ptr<ServedModels> models = StartModels();
+  const TestMemoryLimit limit(1024, /*used_mebibytes=*/1000);
+  models->Follow();
+  EXPECT_FALSE(models->With(1, [](ServedModel&) {}));
+}
+
+TEST_F(SmallRouterTest, AListThatLacksAnUnservedModelIsMarked) {
+  const TestMemoryLimit limit(1);
+  const std::unique_ptr<Router> router = *Router::Start(options_, security_);
+  ASSERT_TRUE(router->WaitUntilConnected(60s).ok());
+  const auto told = std::make_shared<std::promise<bool>>();
+  router->List(kNever, [told](const auto& /*views*/, bool in_doubt) { told->set_value(in_doubt); });
+  EXPECT_TRUE(told->get_future().get());
+}
+
+TEST_F(SmallRouterTest, KnownGapAnUnservedModelHoldsUpTheOthersPublishes) {
+  const std::unique_ptr<ServedModels> models = StartModels();
+  const TestMemoryLimit limit(1);
+  const uint64_t ready_through = models->Follow().version;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ready_through, 0), "ready_through");
+}
+
+TEST(EngineRoom, CachesGiveWayToEngines) {
   const TestMemoryLimit limit(2048);
-  EXPECT_EQ(EngineRoom(2, 540).cache_bytes(), 1024 << 20);
-  EXPECT_EQ(EngineRoom(64, 540).cache_bytes(), 335 << 20);
-  EXPECT_EQ(EngineRoom(100, 540).cache_bytes(), 0);
+  EngineRoom room(/*nodes=*/540, /*has_tls=*/true);
+  room.Add(2);
+  EXPECT_EQ(room.cache_bytes(), 1024 << 20);
+  room.Add(62);
+  EXPECT_EQ(room.cache_bytes() >> 20, 556);
+  room.Add(40);
+  EXPECT_EQ(room.cache_bytes(), 0);
 }
 
 }  // namespace
