@@ -150,15 +150,17 @@ bool Links::AwaitsARouter() const {
 bool Links::MakeRoom(bool in_need) {
   const DescriptorCounts& counts = DescriptorCounts::OfProcess();
   if (!wanted_.ration || counts.links < counts.MostLinks(*wanted_.ration, Now())) return true;
-  const PeerId peer = std::ranges::min(wanted_.all, {}, [&](PeerId each) {
-    return links_[each].connection ? links_[each].still_since : kNever;
-  });
+  const auto still_since = [&](PeerId each) {
+    const Link& link = links_[each];
+    return link.connection ? std::max(link.still_since, link.connection->last_arrival()) : kNever;
+  };
+  const PeerId peer = std::ranges::min(wanted_.all, {}, still_since);
   Link& link = links_[peer];
   if (!link.connection) return false;
-  const bool is_overtaken = heard_at_ > link.still_since;
+  const bool is_overtaken = heard_at_ > still_since(peer);
   const Duration patience = std::max(in_need && is_overtaken ? HedgedCaller::kSilence : kLongUnused,
                                      kRoundTripsOfPatience * round_trip_);
-  if (Now() - link.still_since < patience) return false;
+  if (Now() - still_since(peer) < patience) return false;
   const bool is_idle = link.ready && link.replies_owed == 0;
   const Status why(Code::kUnavailable, is_idle ? "its descriptor was needed" : kWentSilent);
   is_idle ? Hang(link) : DialLater(peer, why);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <filesystem>
 #include <set>
@@ -300,6 +301,40 @@ TEST_F(ManyLinksTest, UnderARationANodeThatHasJustBeenCalledKeepsItsPlaceHowever
     start(calls[2], 1);
     links_->DialNext();
     EXPECT_TRUE(links_->any_connected() || !was_connected || Now() - called_at >= HedgedCaller::kSilence);
+    links_.reset();
+  });
+}
+
+// Likewise.
+TEST_F(ManyLinksTest, UnderARationANodeWhoseReplyIsArrivingKeepsItsPlace) {
+  Fd nodes_end;
+  const auto node = *Listener::Open(loop_, "127.0.0.1:0", [&](Fd socket) {
+    nodes_end = Fd(dup(socket.get()));
+    std::ignore =
+        Connection::Accept(loop_, std::move(socket), Security::Insecure({.role = Role::kShard}),
+                           {.on_frame = [](Connection&, const Frame&) {}, .on_close = [](const Status&) {}});
+  });
+  peers_[1].info.address = node->address();
+  const std::vector<PeerId> nodes = {1};
+  NotedCall call;
+  loop_.Call([&] {
+    links_->Keep(peers_, {.all = nodes, .ration = 1});
+    call.candidates = nodes;
+    call.wanted_by = call.deadline = Now() + 1h;
+    links_->caller().Start(call, Now());
+    links_->DialNext();
+  });
+  AwaitOnLoop([&] { return links_->any_connected(); });
+  loop_.Call([&] { links_->caller().Cancel(call); });  // or it would be dialled again
+  std::this_thread::sleep_for(500ms);
+  const Time sent = Now();
+  loop_.Call([&] { send(nodes_end.get(), "x", 1, MSG_NOSIGNAL); });
+  bool has_read_it = false;
+  AwaitOnLoop([&] { return AllAcknowledged(nodes_end) || Now() - sent >= 1s; });
+  for (int turn = 0; turn < 3; ++turn) loop_.Call([&] { has_read_it = links_->any_connected(); });
+  std::this_thread::sleep_until(sent + 800ms);
+  loop_.Call([&] {
+    EXPECT_TRUE(links_->any_connected() || !has_read_it || Now() - sent >= 1s);
     links_.reset();
   });
 }
