@@ -28,7 +28,7 @@ A model went through the security and crash bugs that were known at `cb1553f8`, 
 
 | Lead | Outcome |
 |---|---|
-| A reload ignores the memory limit | Killed a node at every start. [Fixed](bugs/reload-gets-node-killed.md). |
+| A reload ignores the memory limit | Killed a node at every start. [Fixed](bugs/reload-gets-node-killed.md), though [a node that is filled to the brim](bugs/full-node-cannot-reload-its-rows.md) may not load. |
 | A repair's lists of IDs are outside the limit | [Fixed](bugs/repair-gets-its-sender-killed.md) |
 | Scans that are given up keep theirs | Real. [Fixed](bugs/stopped-export-keeps-replica-behind.md). |
 | A closed arena crashes the JVM | [Fixed](bugs/closed-arena-crashes-jvm.md) |

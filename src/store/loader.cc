@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/memory_ledger.h"
 #include "base/status.h"
 #include "store/difference.h"
 #include "store/table_builder.h"
@@ -11,6 +12,8 @@ namespace sheaf {
 namespace {
 
 constexpr uint64_t kLeastBytesPerThread = uint64_t{16} << 20;
+// For reading and indexing. The ledger learns of it only by measuring, which can be too late.
+constexpr uint64_t kMemoryPerThread = uint64_t{16} << 20;
 
 // One table of one copy.
 struct Place {
@@ -153,20 +156,39 @@ void LoadFamilies(Env& env, PageHeap& heap, size_t threads, std::map<Layer, Fami
   };
   std::vector<Job> jobs;
   uint64_t all_bytes = 0;
+  uint64_t room = MemoryRoom();  // That the tables will leave.
   for (auto& [root, family] : families) {
+    const CopyTable& table = family.back()->table();
+    if (relatives[root].empty()) room -= std::min(room, MemoryForRows(table.digest.rows, table.row_bytes));
     jobs.push_back({BytesOf(family.back()->chain()), std::move(family), std::move(relatives[root])});
     all_bytes += jobs.back().bytes;
   }
   // The small ones then keep the disk busy while the large ones are indexed.
   std::ranges::stable_sort(jobs, std::greater(), &Job::bytes);
 
-  Crew crew(std::min<uint64_t>(threads, all_bytes / kLeastBytesPerThread + 1));
-  SegmentShelf shelf(env, /*cold=*/true);
-  TableStreamer streamer(shelf, heap, crew);
-  std::ignore = crew.ForEach(jobs.size(), [&](size_t i) {
-    TableLoader(shelf, heap, streamer, std::move(jobs[i].loaded)).LoadAll(jobs[i].family);
-    return Status();
-  });
+  const auto load_with = [&](size_t crew_size) {
+    Crew crew(crew_size);
+    SegmentShelf shelf(env, /*cold=*/true);
+    TableStreamer streamer(shelf, heap, crew);
+    std::ignore = crew.ForEach(jobs.size(), [&](size_t i) {
+      TableLoader(shelf, heap, streamer, jobs[i].loaded).LoadAll(jobs[i].family);
+      return Status();
+    });
+  };
+  const size_t crew_size =
+      std::min<uint64_t>({threads, all_bytes / kLeastBytesPerThread + 1, room / kMemoryPerThread + 1});
+  load_with(crew_size);
+  if (crew_size == 1) return;
+
+  // The threads may have needed more than that.
+  const auto lacked_room = [](const Place* place) {
+    return place->outcome.status().code() == Code::kNoSpace;
+  };
+  std::erase_if(jobs, [&](const Job& job) { return std::ranges::none_of(job.family, lacked_room); });
+  for (const Job& job : jobs) {
+    for (Place* place : job.family) place->outcome = Snapshot::Handle();
+  }
+  load_with(1);
 }
 
 Result<HeldCopy> Assemble(const CopyRecord& record, std::span<const Place> places) {

@@ -1,8 +1,11 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <thread>
 
+#include "base/test_memory_limit.h"
 #include "store/test_util.h"
 
 namespace sheaf::store_test {
@@ -32,6 +35,39 @@ TEST(Loader, SharesOneLargeTableAmongThreads) {
   EXPECT_THAT(fetched.Restart().findings, testing::IsEmpty());
   EXPECT_TRUE(fetched.ServesAll());
   EXPECT_LT(reads, 40);  // for 185 chunks
+}
+
+TEST(Loader, UsesNoThreadsForWhichTheTablesLeaveNoRoom) {
+  Node node({.threads = 4});
+  const Change half = Fill(TableAction::kReplace, 1, kRows / 2, kRowBytes);
+  ASSERT_OK(node.Publish(1, 0, {{"a", half}, {"b", half}}));
+  node.store->Unload(Key(1));
+  const TestMemoryLimit container(32);
+  const std::thread::id own = std::this_thread::get_id();
+  node.env.on_read = [&] { EXPECT_EQ(std::this_thread::get_id(), own); };
+  EXPECT_THAT(node.store->Reload(std::array{Key(1)}), testing::SizeIs(1));
+}
+
+TEST(Loader, TriesAgainAloneIfItsThreadsLeftNoRoom) {
+  constexpr int kReadsToOpenASegment = 2;
+  Node node({.threads = 4});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  node.store->Unload(Key(1));
+  const TestMemoryLimit container(128);
+  std::atomic<int> reads = 0;
+  node.env.on_read = [&] { TestMemoryLimit::Set(128, reads++ < kReadsToOpenASegment ? 128 : 0); };
+  EXPECT_THAT(node.store->Reload(std::array{Key(1)}), testing::SizeIs(1));
+}
+
+// Open, so this is expected to fail: journal/bugs/full-node-cannot-reload-its-rows.md.
+TEST(Loader, KnownGapAFullNodeLoadsThoughThatTakesALittleOfTheMargin) {
+  const TestMemoryLimit container(32, /*used_mebibytes=*/11);
+  Node node({.memory_limit_bytes = 32 << 20});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  node.store.reset();
+  TestMemoryLimit::Set(32, 12);
+  const size_t lost = node.Restart().lost.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
 }
 
 TEST(Loader, TakesALargeTableWithRepeatedRowsAndNoticesDamageInIt) {
