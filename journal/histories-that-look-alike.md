@@ -41,7 +41,8 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | Harmful run | Harmless run that looks the same |
 |---|---|
 | Nodes and etcd go back together with no stamp, and a delta lands on the older rows. | A power cut at the snapshot's moment. The delta must go in. |
-| The same, before a local cluster's version 1, which is then given again. | A new local cluster that is restarted. It is promised to start at 1. |
+| Every witness that had a version goes back, no leader runs, and they serve the older one unmarked (`RecoveryTest.KnownGapWitnessesThatWentBack…`). | A power cut, after which only the nodes return. Reads must need no control plane. |
+| The first, before a local cluster's version 1, which is then given again. | A new local cluster that is restarted. It is promised to start at 1. |
 | Every clock goes back with the disks, or machines publish before their clocks are set, and a number is given again (`ColdStart.KnownGapClocks…`). | The first start from those disks. Only chance can part them. |
 | A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
 | A node whose file names an unstamped clone follows it, and brings its catalog while etcd is lost or the witnesses are away (`SpareWithACopysCatalog.KnownGap…`). | The witnesses had moved, and that node has the last record of a confirmed version. |
@@ -50,13 +51,14 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |
 | Publishing waits for a dead witness after a cold start, which [one reboot](bugs/one-reboot-makes-a-cold-start.md) can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |
+| Publishing waits for a dead witness after the others [were frozen](bugs/frozen-site-vouches-through-its-leader.md), or one of them [has moved](bugs/snapshot-of-cut-off-witness-splits-majority.md). | The silent one is running elsewhere: their loss was accepted there, or it vouches with the original of the one that moved. |
 | Publishing waits after [half of the witnesses are wiped](bugs/most-witnesses-wiped.md). | They had the only record of a pin. |
 
-For the last two, narrowing the rule was considered: an intact etcd, or a witness that has stayed up, might speak for the dead one. But the witness that stayed up may have missed the save,
+For the last three, narrowing the rule was considered: an intact etcd, or a witness that has stayed up, might speak for the dead one. But the witness that stayed up may have missed the save,
 and an old etcd looks intact. `ColdStart.EtcdAndADiskOfTheSameMomentAwaitTheWitnessThatKnowsBetter` is that very run.
 
-A model tester then tried to break this table. It showed that [frozen nodes](bugs/frozen-lost-nodes-vouch.md) do not belong in it. It also noted, rightly, that the first two rows are choices: the harmless run could be made to pay,
-with a `--base` or a jump after every power cut. And a running router could tell `init` of the first cluster, which was not built, since routers also outlive a cluster that is erased on purpose.
+A model tester then tried to break this table. It showed that [frozen nodes](bugs/frozen-lost-nodes-vouch.md) do not belong in it. It also noted, rightly, that the rows on a delta and on version 1 are choices: the harmless run could be made to pay,
+with a `--base` or a jump after every power cut. And a running router could tell `init` of the first cluster. All three were then tried.
 
 ## Four more attempts
 
@@ -70,5 +72,22 @@ Each was built, and run against its expected failure and the leader's tests.
 | A left-out node undoes an unstamped restore | The leader refuses a catalog that most of its witnesses' own disks lack | Failed. The scripted run still took the later catalog, and the real one had no outcome in 80 s. |
 
 By reading, the last cannot work: the first restored node to start looks like any node that lags, and takes the later catalog from its peer before a majority is there to contradict it.
+
+## Six more attempts
+
+Each is a switch in `experiments/histories`, and was built and run. Each mends its run and breaks the twin, so none was kept.
+
+| Run | Attempt | What it broke |
+|---|---|---|
+| Half of the witnesses are wiped | `auto-loss`: with etcd in step, the leader accepts their loss itself | Beside a backup of etcd, it went on without a confirmed pin. |
+| A power cut beside a long-dead witness | `drop-silent`: three witnesses become two | When the dead one returned and another died, publishing stopped. Today it goes on. |
+| A pause of 8 s beside a dead witness | `long-freeze`: only a freeze of 60 s counts | Witnesses that were frozen for 20 or 30 s vouched and gave proof, and a loss can be accepted in less. The tester's slower script for that still passed. |
+| A second founding | `ask-routers`: `init` refuses while a router has a version | Both checks that erase a cluster on purpose, beside running routers, could no longer found it. |
+| [An old folder's unread catalog](bugs/old-disk-unread-catalog-never-heals.md) | `unowned`: a disk that shows no owner is ours | Another cluster's catalog was overwritten. |
+| [A forgotten key](bugs/forgotten-key-applies-twice.md) | `every-key` and `filter` | The catalog grows without end, or new keys are refused. |
+
+For the pause, `--accept-loss` could wait out the longer freeze. That was not built: it delays every recovery by a minute, and a longer pause would still stop publishing.
+
+Two rows have left the table of twins since: [witnesses that give way](bugs/witnesses-give-way-to-clone.md), and [a leader whose witnesses are long away](bugs/clones-spare-reports-first.md). In both, a third outcome suits either run: a mark, or a wait.
 
 Two kinds of [simulated run](../tests/sim/README.md#two-histories-at-once) now assert this entry's rule, beside a clone and beside nodes that were left out.

@@ -11,15 +11,15 @@ A model went through the losses and wrong answers that were listed at `cb1553f8`
 | Two copies, with no room for a third | [Open](bugs/two-copies-confirmed-then-lost.md), after an attempt. |
 | Two copies beside a spare, or after a slow or refused copy | [Fixed](bugs/delta-lost-beside-free-spare.md), [twice](bugs/slow-parking-settles-for-two.md), and [tried for rollbacks](bugs/rollback-settles-for-two.md). |
 | A dead host is not replaced | [Fixed](bugs/hosted-shard-is-never-repaired.md). |
-| A clone reaches a leader, or a lone node | [Fixed](bugs/unstamped-rehearsal-ruins-live-cluster.md), [both](bugs/clone-takes-lone-spare.md). Witnesses with no leader, or [long away](bugs/clones-spare-reports-first.md), remain open. |
-| Readers follow a rehearsal | [Fixed](bugs/readers-follow-stamped-rehearsal.md), [for new ones](bugs/two-seeds-lead-to-rehearsal.md) and [for exports](bugs/export-follows-rehearsal.md). |
+| A clone reaches a leader, or a lone node | [Fixed](bugs/unstamped-rehearsal-ruins-live-cluster.md), [both](bugs/clone-takes-lone-spare.md), also for witnesses [with no leader](bugs/witnesses-give-way-to-clone.md) or [long away](bugs/clones-spare-reports-first.md). A node whose own file names the clone [looks like a sound one](histories-that-look-alike.md#what-is-left). |
+| Readers or empty nodes follow a rehearsal | [Fixed](bugs/readers-follow-stamped-rehearsal.md), [for new ones](bugs/two-seeds-lead-to-rehearsal.md), [for exports](bugs/export-follows-rehearsal.md) and [for nodes](bugs/emptied-node-joins-rehearsal.md). If only its nodes answer at the seeds, they look like the last survivors. |
 | A delta lands on restored rows, or a number is given twice | Fixed [unless etcd](bugs/delta-lands-on-restored-rows.md) [or every clock](bugs/restores-with-old-clocks-share-numbers.md) goes back too. The rest is [open, after attempts](histories-that-look-alike.md#four-more-attempts). |
 | A left-out node undoes an unstamped restore | [Open](histories-that-look-alike.md#four-more-attempts), after an attempt. |
 | A restore retires or deletes its only rows | [Fixed](bugs/restore-retires-only-whole-version.md), [both](bugs/empty-peer-deletes-restored-rows.md). |
-| Nodes whose loss was accepted vouch | Fixed [if they can be reached](bugs/nodes-accepted-as-lost-vouch.md) or [were frozen](bugs/frozen-site-vouches-through-its-leader.md). Open if they were only cut off. |
-| An earlier cluster's disk, or a second founding | [Open](histories-that-look-alike.md#what-is-left). Nothing was built for these. |
+| Nodes whose loss was accepted vouch | Fixed [if they can be reached](bugs/nodes-accepted-as-lost-vouch.md) or [were frozen](bugs/frozen-site-vouches-through-its-leader.md). If they were only cut off, they [look like survivors](histories-that-look-alike.md#what-is-left). |
+| An earlier cluster's disk, or a second founding | Open: each has [a harmless twin](histories-that-look-alike.md#what-is-left), and the second [an attempt](histories-that-look-alike.md#six-more-attempts). |
 | An old folder counts as empty | [Fixed](bugs/old-folder-counts-as-empty.md). |
-| A cancelled rank, or a forgotten key | [Narrowed](bugs/cancelled-rank-fills-rerun.md), [both](bugs/forgotten-key-applies-twice.md). |
+| A cancelled rank, or a forgotten key | [Narrowed](bugs/cancelled-rank-fills-rerun.md), [both](bugs/forgotten-key-applies-twice.md). The key is given up, after two attempts. |
 | Unequal batches, and a sorted range index | [Open](bugs/unequal-batches-wrong-table.md), [both](bugs/sorted-range-index-wrong-ids.md). |
 | A gRPC caller goes back | [Narrowed](bugs/grpc-program-sees-older-version.md), and [open at a reconnection](bugs/grpc-reconnect-goes-back.md). |
 | Stale survivors | They are marked, as promised. So are [denials](bugs/cut-off-reader-denies-table.md) now. A router's [last second](bugs/lease-outlives-nodes.md) is narrowed. |
@@ -38,6 +38,7 @@ A model went through the losses and wrong answers that were listed at `cb1553f8`
 | A roll loses a rebalance's empty part | It shares [a cause](bugs/roll-loses-draft-with-sparse-part.md) that is fixed. Not run for a rebalance. |
 | A discarded version returns during a hold | [Fixed](bugs/discarded-version-returns-in-a-hold.md). |
 | A lease from a catalog that was not taken, from a late answer, for a node with no catalog, from a leader on a lost etcd, from witnesses that were replaced, or for a forgotten router | [Fixed](one-rule-for-leases.md). All but the last [fail a test when undone](undoing-each-rule.md). |
+| A lease for a node's namesake, or from the original of a witness's snapshot | [Fixed](bugs/namesake-node-serves-stale.md), and [fixed unless it looks like a move](bugs/snapshot-of-cut-off-witness-splits-majority.md). |
 | A caller's limit is lost in a crash | [Fixed](bugs/crash-lifts-callers-limit.md). |
 | Snapshots that are a moment apart become another history | Fixed: `Restore.OneThatHasNoLaterVersionJoinsWheneverItStarts`. |
 | A purge hides the skipped numbers | [Fixed](bugs/purge-hides-skipped-numbers.md). |

@@ -17,7 +17,8 @@ The same tester's five finds all came from reading the code and aiming at it, an
 
 Three of its leads were bugs: [a slow disk](bugs/slow-disk-holds-up-deltas.md), [a false warning](bugs/restart-causes-false-warning-of-copies.md) and [a repair that keeps crashing](bugs/crashing-repair-keeps-its-seat.md).
 
+A zone that drops large packets stopped publishing for 19 s, and [still does](bugs/zone-behind-mtu-hole-stops-publishing.md).
+
 ## Leads that nobody has followed
 
-- When one zone drops large packets, publishing stopped for 19 s in two tries of seven. [The leader behind such a hole](bugs/leader-behind-mtu-hole-keeps-lead.md) may be only partly mended.
 - By reading: a late snapshot's sealed, unpublished copy may never be freed; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.

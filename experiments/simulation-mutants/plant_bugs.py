@@ -75,9 +75,9 @@ MUTANTS = [
     ),
     Mutant(
         "a rebalance sends laned rows from no lane",
-        "src/shard/rebalance_upload.cc",
-        "Placement(manifest.plan, table).CopyOn(source.key().shard) == 0U",
-        "!table.laned",
+        "src/shard/rebalance_splitter.cc",
+        "Placement(manifest.plan, manifest.tables[*listed]).CopyOn(source_->key().shard) != 0U",
+        "manifest.tables[*listed].laned",
     ),
     Mutant(
         "a writer sends wide rows to the lanes of a split plan",
@@ -105,7 +105,7 @@ MUTANTS = [
     ),
     Mutant(
         "a witness reports its record before it is synced",
-        "src/shard/witness.h",
+        "src/shard/witness.cc",
         "{synced_.state, taken_.state,",
         "{taken_.state, taken_.state,",
     ),
@@ -142,7 +142,7 @@ MUTANTS = [
     Mutant(
         "proof does not wait for a newer catalog that a node reports",
         "src/control/proof.cc",
-        "IsAhead(report->known) || IsAhead(report->witness.synced.stored)",
+        "IsAheadInForce(report->known) || IsAhead(report->witness.synced.stored)",
         "false",
     ),
     Mutant(
@@ -208,8 +208,8 @@ MUTANTS = [
     Mutant(
         "an accepted loss skips no numbers",
         "src/control/proof.cc",
-        "catalog.next_number + skipped",
-        "catalog.next_number + 0 * skipped",
+        "MayHaveBeenRestored() ? SkipPastRestoredClocks(term_, catalog) : SkipToFreshNumber(term_, catalog);",
+        "",
     ),
     Mutant(
         "a node uses another cluster's disk",
@@ -243,7 +243,7 @@ MUTANTS = [
     ),
     Mutant(
         "command: one that may yet be saved is refused",
-        "src/control/leader.cc",
+        "src/control/waiting_calls.h",
         "is_command ? Code::kUnavailable :",
         "is_command ? Code::kConflict :",
     ),
@@ -298,8 +298,8 @@ MUTANTS = [
     Mutant(
         "reads: a failed one is taken for damage",
         "src/store/env.h",
-        "return !failure.ok() && failure.code() != Code::kNotFound",
-        "return failure.ok() && failure.code() != Code::kNotFound",
+        "return !failure.ok() && !IsLost(failure)",
+        "return failure.ok() && IsLost(failure)",
     ),
     Mutant(
         "memory: a fetch builds on nothing",

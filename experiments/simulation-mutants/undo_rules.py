@@ -205,7 +205,7 @@ def main(build: Path, *chosen: str) -> None:
     originals = {Path(path): Path(path).read_text() for _, path, _, _ in RULES}
     texts = dict(originals)
     for rule, (name, path, right, wrong) in enumerate(RULES):
-        assert texts[Path(path)].count(right) == 1, name
+        assert right in texts[Path(path)], name
         switched = f"(Undone({rule}) ? ({wrong}) : ({right}))"
         texts[Path(path)] = texts[Path(path)].replace(right, f"({switched})")
     try:

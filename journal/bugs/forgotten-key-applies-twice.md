@@ -18,10 +18,11 @@
 
 **Left.** A rerun still applies twice after 52,000 versions: six years of hourly publishes, or 36 days at one a minute. All models share the 50,000.
 
-No bounded record can tell every old key from every new one, so closing this means refusing new keys. Three more ways were weighed, and none was built:
+No bounded record can tell every old key from every new one: some two pasts leave the same record, and only one of them has the key. Two ways were built in `experiments/histories`, and run for a year of keys at one a minute.
 
 | Option | Why not |
 |---|---|
-| Once a key is forgotten, a delta with an unknown key needs its base | Every key of a steady trainer is unknown, so each would stop after 36 days. A whole table's rerun would still apply. |
-| Fold forgotten keys into a filter that never forgets | In 300 KB, a million keys make it refuse about three new ones in ten. |
-| Refuse keys that sort before the last forgotten one | It suits `step-N`, but refuses nearly every random key. |
+| Keep six bytes of every key | The first key stayed refused. But the catalog had 3.2 MB after 525,600 keys, and each witness syncs it whole at every save. At a delta a second, that takes six days. |
+| Fold forgotten keys into a filter of 300 KB that never forgets | The first key stayed refused. So were 25 of 2,000 new keys after 250,000, and 221 after 525,600. In the end all would be. |
+| Once a key is forgotten, a delta with an unknown key needs its base | Not built. Every key of a steady trainer is unknown, so each would stop after 36 days. A whole table's rerun would still apply. |
+| Refuse keys that sort before the last forgotten one | Not built. It suits `step-N`, but refuses nearly every random key. |

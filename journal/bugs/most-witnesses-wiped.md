@@ -9,7 +9,7 @@ In the other, a pin or a cancel is saved after C and confirmed, and the same dis
 to C, every disk that is left is the same in both. A leader that goes on in the first also goes on in the second, and retires the pinned version or publishes the
 cancelled draft. It cannot trust an etcd that looks intact, since a restored one looks the same.
 
-**Options,** all rejected on paper.
+**Options.** The second was [built and run](../histories-that-look-alike.md#six-more-attempts), and the others were rejected on paper.
 
 | Option | Why not |
 |---|---|

@@ -9,6 +9,7 @@
 | The witness that stayed up speaks for the dead one | It may have missed the last save. |
 | An etcd that is in step does | A backup of the old disk's moment is in step too. `ColdStart.EtcdAndADiskOfTheSameMoment…` is that run. |
 | Go on after `replace_after_s` | It forfeits a confirmed version with nobody told. |
+| Drop a witness that has long been dead | [Built](../histories-that-look-alike.md#six-more-attempts). It can then no longer stand in when another dies. |
 | No wait at all | Built earlier: 10 of 300 seeds with one old disk lost a version. |
 
 **Way round.** `sheaf recover --accept-loss`, and controllers on other machines than the nodes.

@@ -111,7 +111,7 @@ TEST_P(NamesakeTest, APublishOutwaitsTheLeaseOfTheProcessThatHadTheName) {
   Run(500ms);
   if (GetParam()) Elect();
   ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
-  EXPECT_GT(now - replaced, kNodeLease - kHeartbeatHold);
+  EXPECT_GT(now - replaced, GetParam() ? kNodeLease + kDeposedLeaderLingers : kNodeLease - kHeartbeatHold);
 }
 
 TEST_F(LeaseTermsTest, APublishAwaitsANamesakeThatThePeersVouchForButNoRestartInPlace) {

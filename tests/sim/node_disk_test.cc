@@ -579,6 +579,23 @@ TEST_F(NodeDiskTest, AnotherClustersDiskIsNotChangedWhicheverOfItsRecordsCannotB
   }
 }
 
+TEST_F(NodeDiskTest, NorIsAnEarlierReleasesThatHasNoMarkAndNoWitnessRecord) {
+  StartLeader();
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 100));
+  nodes_[0]->Kill(/*power_cut=*/false);
+  disk().CopyFrom(StrangeDisk(1, "theirs").disk());
+  ASSERT_TRUE(disk().Remove(Witness::kFileName).ok());
+  RemoveFolderMark();
+  const CatalogStamp theirs = ReadStoredCatalog(disk())->stamp;
+  disk().FailReadsOf(kCatalogSnapshotFile, true);
+  Restart(0);
+  TellAllAndWait();
+  nodes_[0]->Kill(/*power_cut=*/false);
+  disk().FailReadsOf(kCatalogSnapshotFile, false);
+  EXPECT_EQ(ReadStoredCatalog(disk())->stamp, theirs);
+}
+
 TEST_F(NodeDiskTest, AnotherClustersDiskIsNotChangedThoughItsCatalogIsDamagedOrGone) {
   StartLeader();
   StartNodes();

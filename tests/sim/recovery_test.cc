@@ -275,6 +275,24 @@ TEST_P(RecoveryTest, KnownGapNodesThatWereOnlyCutOffVouchAfterTheirLossIsAccepte
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(Node(seated[1]).health())), "MayBeStale");
 }
 
+// Open, since it looks like a power cut: journal/histories-that-look-alike.md.
+TEST_P(RecoveryTest, KnownGapWitnessesThatWentBackMarkTheirAnswersWhileNoControllerRuns) {
+  Found({.shards = 1, .replicas = 3});
+  std::map<std::string, MemoryEnv> backups;
+  for (const auto& node : world_->nodes) backups[node->name()].CopyFrom(node->disk());
+  ASSERT_EQ(Publish(), 2);
+  for (const auto& controller : world_->controllers) controller->Kill();
+  world_->checker.GiveUpVersionsAfter(1);
+  world_->ExpectLostHistories();
+  for (const auto& node : world_->nodes) {
+    Destroy(node->name());
+    node->disk().CopyFrom(backups[node->name()]);
+  }
+  Start(AllBut({}));
+  Wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(world_->nodes[0]->health())), "MayBeStale");
+}
+
 TEST_P(RecoveryTest, WitnessesThatWereFrozenWithTheirLeaderAwaitTheOneThatWasNot) {
   Found({.shards = 1, .replicas = 3});
   const Names seated = Seated(0);
