@@ -104,6 +104,7 @@ bool Gossip::HasMetLeaderOf(const CatalogStamp& stamp) const {
 
 // A copy gets proof only from witnesses at its own addresses, and until then has a repair note.
 bool Gossip::IsOfSeeds(const Catalog& offered) const {
+  if (seeds_.empty() && offered.witnesses.empty()) return true;  // There is nothing to go by.
   return offered.stamp.noted == Revision() && std::ranges::any_of(offered.members, [&](const auto& member) {
            const std::string& address = member.second.node.info.address;
            return (Lists(seeds_, address) || address == context_.options.self.info.address) &&
