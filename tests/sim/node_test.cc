@@ -363,6 +363,16 @@ TEST_P(EmptyNodeTest, ButNoneThatWasLeftOutOfTheRestoreThatItsLeaderAwaits) {
   EXPECT_FALSE(JoinsCaller());
 }
 
+// Open: journal/bugs/empty-node-joins-left-out-node.md.
+TEST_P(EmptyNodeTest, KnownGapNorOnceThatLeaderHasASnapshotWhichItHandsToNobody) {
+  network_.Listen("nobody", life_, [](uint16_t, const Bytes&, const ReplyTask& reply) {
+    reply(Encode(HeartbeatReply{.session = 1}));
+  });
+  simulator_.RunFor(kAmpleTime);
+  const bool has_joined = JoinsCaller();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined), "has_joined");
+}
+
 TEST_P(EmptyNodeTest, JoinsNoCopyThoughThatStillListsItAndASeed) {
   control_.catalog.witnesses = {{"a", {1, 1}}};
   Move("a");
