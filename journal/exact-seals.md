@@ -53,19 +53,19 @@ That rule then gained guesses, and model testers found about 25 faults in them. 
 
 | Question | The guess, now deleted | The evidence |
 |---|---|---|
-| Which files are the other parts of a draft? | Those whose paths differ in a writer's number, by a list of words. It refused `node0` beside `node1` and `100/` beside `200/`, and missed `east` beside `west`. | The parts that are sent. Each tells the controller its tables' saves, and those that share a seal are compared. |
+| Which files are the other parts of a draft? | Those whose paths differ in a writer's number, by a list of words. It refused `node0` beside `node1` and `100/` beside `200/`, and missed `east` beside `west`. | The parts that are sent. Each tells the controller its tables' saves, and those whose seals descend from one are compared. |
 | Is a delta that was not rewritten a leftover? | For a draft, yes if anything else in its seal is newer. Otherwise, only if it is among the last four. | It can do harm only if its table has had newer rows. A table's record has the time of its newest, and the seal has the delta's. |
 | Are new times those of a copy? | Yes, if no byte is new. | The list records its own time, which such a copy loses too. |
 | Were IDs that have their old time written? | Yes, if the file is named like IDs and was born again. That served new rows under old IDs, after a table's folder was restored. | None, so they count as kept. |
-| Is `k=v` a partition or a writer's folder? | A partition, unless its words or value suggest a writer. | None. Only those by time may stay, and the caller can name others. |
-| Is another tool's list of the last save? | Always. | Only if data was added after it. If it contradicts a file, the seal is refused. |
+| Is `k=v` a partition or a writer's folder? | A partition, unless its words or value suggest a writer. | None. Only six columns of time may stay, and the caller can name others. |
+| Is another tool's list of the last save? | Always. | Only if it leaves data out. If it contradicts a file, the seal is refused. |
 
 | Option that lost, on paper | Why |
 |---|---|
 | A part's fellows are its namesakes one step away in the seal | The nearest may be another table or another step, so it guesses again. |
 | Refuse only the part that shows the mixture | If the stale part came first, sealing again and resending the other would pass. So the draft is discarded. |
 | Refuse every delta that a later seal found unchanged | It stops a retried job, and a queue of deltas below one seal. |
-| Date every change by its publish | It stops that queue too. A rebuild is still dated so, since it may go back to an old save on purpose. |
+| Date every change by its publish | It stops that queue too. But each change counts as later than the last, since it may go back to an old save. |
 | Use those times for markers too, and forget the last four deltas | A trainer writes one delta while the one before is published, and marks it afterwards. |
 | A first seal excuses a pause or an early marker | A folder whose job removed the old seal, or never had one, would lose its only guard. |
 
@@ -82,4 +82,4 @@ Every seal in or below PATH binds. So does one above it that lists anything in P
 - A trainer that rewrites or adds only some parts of a sealed table needs `--as-is`, as does one that seals a delta after each table. One that keeps its `ids.npy`, or copies it in with its time, needs `--skip ids.npy:time`.
 - A draft of two saves is refused only after its parts' upload, and only by a controller of this release.
 - A job that moves from sealing its save to sealing each table needs `--skip SHA256SUMS` once.
-- The list is about twice as long. The catalog has 10 to 12 more bytes for each table, and 12 for each part of an open draft. A part of a reused folder adds about 35, and 2 for each table.
+- The list is about twice as long. The catalog has 10 to 12 more bytes for each table, and 12 for each part of an open draft. A sealed part adds about 40, and 2 for each table if its folder has old files.

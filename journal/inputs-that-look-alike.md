@@ -28,6 +28,7 @@ In the next pairs the refusal is the lesser harm, and [the manual](../docs/refer
 | An old `k=b` beside a new `k=a` | Each partition has its own job. | The writer b wrote nothing. |
 | A delta from before its table's last change, under a new seal | It waited, and is still wanted. | The job wrote no delta this time. |
 | [A sealed table that is gone](bugs/seal-refuses-pruned-folder.md) | It was removed on purpose. | A copy lost it. |
+| [A delta's file that another tool's list omits](bugs/seal-adopts-leftover-that-list-omits.md) | The list is of only some files. | The file is yesterday's. |
 | A file that another tool's list contradicts | The list is yesterday's. | It is today's, and the file is damaged. |
 | [A first seal of parts 40 minutes apart](bugs/first-seal-refuses-slow-save.md) | The save was slow. | The older is the last job's. |
 | [A first seal of a table that is newer than `_SUCCESS`](bugs/first-seal-refuses-table-after-marker.md) | An earlier step of the job wrote the marker. | An earlier job did, and this one died. |

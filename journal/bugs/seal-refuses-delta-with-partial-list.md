@@ -6,6 +6,6 @@
 
 **Cause.** `CompareWithEarlierList` leaves a file that a plain list omits as written in the new save, and a delta is judged by when its files were written.
 
-**Fix.** Another tool's list ends a save only if data was added after it.
+**Outcome.** Taking what is older than the list for the same save was built, and undone: [it applied a leftover](seal-adopts-leftover-that-list-omits.md). So the refusal stays, and names `--as-is`.
 
 **Test.** `a_delta_with_a_list_of_some_files` in `test_saves.py`.

@@ -8,6 +8,6 @@
 
 **Test.** `SealTest.DoesNotReplaceAnotherToolsListThatAFileContradicts` and the one after it, and two histories in `test_saves.py`.
 
-**Cost.** A job that moves from `sha256sum` to seals in one folder needs `--as-is` once. One that gives all its files a fixed time needs it always, or a new folder.
+**Cost.** A job that moves from `sha256sum` to seals in one folder needs `--as-is` once. One that gives all its files a fixed time, or rewrites them through a map on tmpfs, needs it always, or a new folder.
 
 **Left.** A damaged copy of a sealed folder that has lost its times [looks like a save over a copy](../inputs-that-look-alike.md). `test_a_damaged_copy_that_is_sealed_again_is_refused` is expected to fail.

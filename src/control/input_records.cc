@@ -56,14 +56,24 @@ Status CheckIsNoLeftover(const SourceFiles& files, const EarlierTable& served) {
                "all the same, give --skip '*:time'");
 }
 
+bool HasTable(const Part& part, const std::vector<uint16_t>& listed, size_t position) {
+  if (!listed.empty()) return std::ranges::count(listed, position) > 0;
+  return position < part.ids.size() && part.ids[position] != IdOrigin::kUnknown;
+}
+
 // A delta's tables are one unit.
 Status CheckIsNotOlder(const DraftRecord& draft, uint32_t older, uint32_t newer) {
-  for (const auto& [old_span, old_tables] : draft.parts.at(older).saves) {
-    for (const auto& [new_span, new_tables] : draft.parts.at(newer).saves) {
-      if (old_span.seal != new_span.seal || old_span.first_written >= new_span.last_changed) continue;
-      for (const uint16_t position : old_tables) {
+  const Part& old_part = draft.parts.at(older);
+  const Part& new_part = draft.parts.at(newer);
+  for (const auto& [old_span, old_tables] : old_part.saves) {
+    for (const auto& [new_span, new_tables] : new_part.saves) {
+      if (old_span.first_seal != new_span.first_seal || old_span.first_written >= new_span.last_changed)
+        continue;
+      for (size_t position = 0; position < draft.tables.size(); ++position) {
         const DraftTable& table = draft.tables[position];
-        if (table.change != ChangeKind::kPatch && std::ranges::count(new_tables, position) == 0) continue;
+        if (!HasTable(old_part, old_tables, position) ||
+            (table.change != ChangeKind::kPatch && !HasTable(new_part, new_tables, position)))
+          continue;
         return Error(Code::kInvalidArgument, "part ", older, " has files of table ", table.entry.name,
                      " that were in the folder's previous seal, and part ", newer,
                      " was written after that, so they may be of two saves. If the folder is whole, seal it "
@@ -153,7 +163,8 @@ Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, Draf
     if (const std::optional<EarlierTable> served = FindIn(catalog.Current(draft.model), name))
       SHEAF_TRY(CheckIsNoLeftover(files, *served));
     for (const SaveSpan& span : files.saves) {
-      if (span.is_reused && draft.part_count > 1) part.saves[span].push_back(table - draft.tables.data());
+      std::vector<uint16_t>& tables = part.saves[span];
+      if (span.is_reused) tables.push_back(table - draft.tables.data());
     }
   }
   for (const uint32_t other : std::views::keys(draft.parts)) {
@@ -192,7 +203,8 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
   const auto position = static_cast<size_t>(&table - draft.tables.data());
   const InputRecord news =
       position < draft.terms.inputs.size() ? draft.terms.inputs[position] : InputRecord();
-  int64_t made_ns = before.made_ns;
+  // Each change comes after the last, even one that goes back to an old save, or shares that one's seal.
+  int64_t made_ns = before.made_ns == 0 ? 0 : before.made_ns + 1;
   for (const Part& part : std::views::values(draft.parts)) made_ns = std::max(made_ns, part.made_ns);
   return {.files = news.files ? news.files : before.files,
           .whole_listed = news.whole_listed.has_value() ? news.whole_listed : before.whole_listed,

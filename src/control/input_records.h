@@ -28,8 +28,9 @@ std::optional<EarlierTable> FindEarlierTable(const Catalog& catalog, std::string
 // later change.
 Status CheckFiles(const Catalog& catalog, const BeginDraft& request, std::string_view predecessor);
 
-// After AcceptPart. Fails, and the draft must then end, if the part is such a delta, or if the seal that it
-// shares with another shows that they are of two saves. Only here is it known which files belong together.
+// After AcceptPart. Fails, and the draft must then end, if the part is such a delta, or if the seals of a
+// folder that it shares with another show that they are of two saves. Only here is it known which files
+// belong together.
 Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, DraftRecord& draft);
 
 // Notes in the draft's terms what its files have, and what its new tables inherit, once the cluster is

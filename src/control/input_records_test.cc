@@ -130,6 +130,15 @@ TEST_F(InputRecordsTest, NorARebuildUnderANewName) {
   Publish(Delta("m-2", SourceFiles{.count = 1, .delta = DeltaStamp{1, 1}}));
 }
 
+TEST_F(InputRecordsTest, TheFoldersOfOnePartMustBeOfOneSaveToo) {
+  const DraftStatus open = *cluster_.Call<DraftStatus>(kBeginDraft, Whole("m", std::nullopt));
+  FinishPart part{.draft = {open.id, open.key, "m"}, .part = {.upload = Uid::New()}};
+  for (const int64_t save : {1, 2})
+    part.files.emplace_back(open.tables[0].entry.name, SourceFiles{.saves = {{2, save, save, true}}});
+  EXPECT_THAT(cluster_.Call<DraftStatus>(kFinishPart, part)->error.message(),
+              testing::HasSubstr("two saves"));
+}
+
 TEST_F(InputRecordsTest, ADiffCountsAsAWholeTable) {
   Publish(Whole("m", kFewer));
   BeginDraft diff = Whole("m", kListed);

@@ -6,7 +6,6 @@
 #include "input/markers.h"
 #include "input/not_data.h"
 #include "input/storage.h"
-#include "input/words.h"
 
 namespace sheaf {
 namespace {
@@ -26,8 +25,7 @@ fs::path PartitionOf(const fs::path& file, const std::set<std::string>& skip) {
     const std::string flag = NameToSkipPartitions(step);
     if (flag.empty()) continue;
     if (NamesRecord(skip, flag) ||
-        HasAnyOf(WordsOf(step.native().substr(0, step.native().find('='))),
-                 {"year", "month", "week", "date", "dt", "ds", "day", "hour", "hr", "minute"}))
+        MatchesAny({"year=*", "month=*", "day=*", "date=*", "dt=*", "hour=*"}, step))
       partition /= step;
   }
   return partition;
@@ -51,7 +49,10 @@ int64_t SaveTimeNow() {
 
 SaveSpan SavesOf(const std::set<fs::path>& files, const Seal& seal, const std::set<std::string>& skip,
                  bool is_delta) {
-  SaveSpan span{.seal = seal.save, .first_written = seal.save, .is_reused = seal.is_reused};
+  SaveSpan span{.seal = seal.save,
+                .first_written = seal.save,
+                .is_reused = seal.is_reused,
+                .first_seal = seal.first_save};
   for (const fs::path& file : files) {
     const auto found = seal.files.find(NormalPath(file));
     if (found == seal.files.end()) continue;

@@ -53,7 +53,7 @@ class Sealer {
     SHEAF_TRY(ForEachFile(folders, interrupted, [&](size_t i, const GoOn&) { return SyncPath(folders[i]); }));
     SHEAF_TRY(watch_.Check());
 
-    list_.save = SaveTimeNow();
+    list_.first_save = list_.save = SaveTimeNow();
     for (size_t i = 0; i < files_.size(); ++i) list_.files[files_[i].lexically_relative(top_)] = sealed[i];
     DateFiles();
     if (!as_is_) SHEAF_TRY(CompareWithEarlierList());
@@ -70,8 +70,9 @@ class Sealer {
 
   static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
 
+  // An archive may cut a time to the second.
   static bool WasWrittenAgain(const SealedFile& before, const SealedFile& now, int64_t listed_ns) {
-    return before.times ? ModifiedNs(now) != ModifiedNs(before) : ModifiedNs(now) > listed_ns;
+    return ModifiedNs(now) > (before.times ? ModifiedNs(before) : listed_ns);
   }
 
   void DateFiles() {
@@ -80,14 +81,20 @@ class Sealer {
 
   // The list that is about to be replaced is the only evidence of what this save did not write.
   Status CompareWithEarlierList() {
-    const Result<SumsFile> earlier = ReadSumsFile(top_);
+    Result<SumsFile> earlier = ReadSumsFile(top_);
     const Result<std::unique_ptr<InputFile>> opened = OpenInputFile(top_ / kSumsFile);
     if (!earlier.ok() || !opened.ok()) return {};
     const int64_t listed_ns = (*opened)->stamp().modified_ns;
     const bool has_news = HasNews(*earlier);
     if (!has_news || IsAnotherToolsList(*earlier)) SHEAF_TRY(CheckHasLostNothing(*earlier));
     SHEAF_TRY(CheckNoneIsDamaged(*earlier, listed_ns));
-    if (earlier->files.size() < earlier->counted || !EndedASave(*earlier, listed_ns)) return {};
+    if (earlier->files.size() < earlier->counted || !EndedASave(*earlier)) return {};
+    if (earlier->save == 0) {
+      earlier->save = listed_ns;
+      for (auto& [name, file] : earlier->files) file.changed_in = file.written_in = listed_ns;
+    } else {
+      list_.first_save = earlier->first_save;
+    }
     list_.save = std::max(list_.save, earlier->save + 1);  // Clocks differ, and go back.
     DateFiles();
     for (auto& [name, file] : list_.files) {
@@ -115,13 +122,12 @@ class Sealer {
     return !earlier.is_seal && !earlier.is_export && std::ranges::any_of(earlier.files, is_here);
   }
 
-  // Another tool's list is of this save, unless data has been added since.
-  bool EndedASave(const SumsFile& earlier, int64_t listed_ns) const {
-    return earlier.is_seal || earlier.is_export ||
-           std::ranges::any_of(watch_.files(), [&](const fs::path& file) {
-             const std::string name = file.lexically_relative(top_);
-             return !earlier.files.contains(name) && ModifiedNs(list_.files.at(name)) > listed_ns;
-           });
+  // Another tool's list is of this save if it has all the data. What it leaves out may be of any other.
+  bool EndedASave(const SumsFile& earlier) const {
+    const auto is_listed = [&](const fs::path& file) {
+      return earlier.files.contains(file.lexically_relative(top_));
+    };
+    return earlier.is_seal || earlier.is_export || !std::ranges::all_of(watch_.files(), is_listed);
   }
 
   // Other bytes need a write that came after the list. Within the list's own tick of the clock, one may not
@@ -131,8 +137,8 @@ class Sealer {
       const auto before = earlier.files.find(path.lexically_relative(top_));
       if (before == earlier.files.end()) continue;
       const SealedFile& now = list_.files.at(before->first);
-      const bool may_be_written =
-          WasWrittenAgain(before->second, now, listed_ns) || ModifiedNs(now) >= listed_ns;
+      const bool may_be_written = ModifiedNs(now) >= listed_ns ||
+                                  (before->second.times && ModifiedNs(now) != ModifiedNs(before->second));
       if (strcasecmp(now.digest.c_str(), before->second.digest.c_str()) == 0 ||
           ((earlier.is_seal || earlier.is_export) && may_be_written))
         continue;

@@ -98,6 +98,7 @@ class NameChecker {
       Status checked = CheckIsWhole(sealed);
       if (checked.ok() && knows(each)) {
         result_.binding[sealed].save = lists_.at(sealed)->save;
+        result_.binding[sealed].first_save = lists_.at(sealed)->first_save;
         result_.binding[sealed].is_reused = lists_.at(sealed)->is_reused;
         result_.binding[sealed].tops[entry] = !name.empty();
         checked = is_folder ? Bind(sealed, name, entry, /*at_any_depth=*/true)

@@ -16,6 +16,7 @@ namespace sheaf {
 // What one seal says of the input. Paths are the caller's, as NormalPath gives them.
 struct Seal {
   int64_t save = 0;                                   // As in SumsFile.
+  int64_t first_save = 0;                             // So is this.
   bool is_reused = false;                             // As in SaveSpan.
   std::map<std::filesystem::path, SealedFile> files;  // Whether or not they are read.
   // The outermost files and folders of the input that it covers, and whether it lies above each, and not in

@@ -254,13 +254,13 @@ TEST_F(SealTest, TellsTheControllerWhichSavesMadeAPartsTables) {
     out_.Put(Cat(name, "/vectors.npy"), PairsNpy("ab"));
   ASSERT_EQ(Seal(), "");
   const int64_t first = ReadSumsFile(Path(""))->save;
-  EXPECT_EQ(saves_of("job1", 1), (SaveSpan{first, first, first, false}));
+  EXPECT_EQ(saves_of("job1", 1), (SaveSpan{first, first, first, false, first}));
   out_.Put("job0/t1/vectors.npy", PairsNpy("ef"));
   ASSERT_EQ(Seal(), "");
   const int64_t second = ReadSumsFile(Path(""))->save;
-  EXPECT_EQ(saves_of("job0", 0), (SaveSpan{second, first, first, true}));
-  EXPECT_EQ(saves_of("job0", 1), (SaveSpan{second, second, second, true}));
-  EXPECT_EQ(saves_of("job1", 1), (SaveSpan{second, first, first, true}));
+  EXPECT_EQ(saves_of("job0", 0), (SaveSpan{second, first, first, true, first}));
+  EXPECT_EQ(saves_of("job0", 1), (SaveSpan{second, second, second, true, first}));
+  EXPECT_EQ(saves_of("job1", 1), (SaveSpan{second, first, first, true, first}));
 }
 
 TEST_F(SealTest, AnExportsListShowsWhatWasKeptToo) {

@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Followed by `save` and `modified_ns`.
+// Followed by `save`, `modified_ns` and `first_save`.
 constexpr std::string_view kSave = "# Sheaf save: ";
 // Each is followed by a name. Times come before it: modified, created and changed, in nanoseconds.
 constexpr std::string_view kTimes = "# Sheaf times: ";
@@ -65,7 +65,8 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
       std::istringstream(line.substr(kTimes.size())) >> times.modified_ns >> times.created_ns >>
           times.changed_ns;
     } else if (line.starts_with(kSave)) {
-      std::istringstream(line.substr(kSave.size())) >> list.save >> list.modified_ns;
+      std::istringstream(line.substr(kSave.size())) >> list.save >> list.modified_ns >> list.first_save;
+      if (list.first_save == 0) list.first_save = list.save;
     } else if (line.starts_with(kKept)) {
       auto& [changed_in, written_in] = kept[NameIn(line)];
       std::istringstream(line.substr(kKept.size())) >> changed_in >> written_in;
@@ -89,7 +90,7 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
 // The comments come first, so that a cut which loses one also loses files that are counted.
 std::string SumsText(const SumsFile& list, std::string_view title) {
   std::string text = Cat(title, kSumsCount, list.files.size(), "\n");
-  if (list.save != 0) text += Cat(kSave, list.save, " ", list.modified_ns, "\n");
+  if (list.save != 0) text += Cat(kSave, list.save, " ", list.modified_ns, " ", list.first_save, "\n");
   for (const std::string& name : list.empty_folders) text += Cat(kEmptyFolder, "./", name, "\n");
   for (const auto& [name, file] : list.files) {
     if (const std::optional<FileStamp>& times = file.times)

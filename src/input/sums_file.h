@@ -40,7 +40,7 @@ struct SealedFile {
   // Its times when it was sealed, which no copy can change. None if the sealer vouched for them.
   std::optional<FileStamp> times;
   // Each seal of a folder ends a save, and is known by its time. These name the save that gave the file these
-  // bytes, and the last one that wrote them. 0 is a save before any that said its time.
+  // bytes, and the last one that wrote them.
   int64_t changed_in = 0;
   int64_t written_in = 0;
 };
@@ -49,8 +49,9 @@ struct SealedFile {
 struct SumsFile {
   bool is_seal = false;
   bool is_export = false;
-  int64_t save = 0;    // When it was sealed, in nanoseconds. 0 if it does not say.
-  size_t counted = 0;  // How many files it says that it has. 0 if it does not say.
+  int64_t save = 0;        // When it was sealed, in nanoseconds. 0 if it does not say.
+  size_t counted = 0;      // How many files it says that it has. 0 if it does not say.
+  int64_t first_save = 0;  // That of the earliest seal from which it descends.
   // The time that its own file was given. With another, it is a copy that has lost its files' times too.
   int64_t modified_ns = 0;
   bool is_reused = false;  // In a list that was read: an earlier save was the last to write some file.

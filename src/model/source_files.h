@@ -32,7 +32,8 @@ struct SaveSpan {
   int64_t first_written = 0;  // the earliest to be the last that wrote one of them
   int64_t last_changed = 0;   // the latest that gave one new bytes or, in a delta, wrote one
   bool is_reused = false;     // the folder has files of an earlier save than its last
-  SHEAF_FIELDS(seal, first_written, last_changed, is_reused)
+  int64_t first_seal = 0;     // the same for all saves that can be compared
+  SHEAF_FIELDS(seal, first_written, last_changed, is_reused, first_seal)
 
   auto operator<=>(const SaveSpan&) const = default;
 };

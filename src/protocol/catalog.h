@@ -173,9 +173,10 @@ struct Part {
   Ticket opened;                         // from the DraftStatus on which the attempt began
   bool contested = false;                // the controllers' own: there may be another attempt at the part
   std::vector<IdOrigin> ids;  // theirs too: of its rows for each of the draft's tables, if it has any
-  // By the trainer's clock, when its delta was first sealed, or else when the attempt began.
+  // By the trainer's clock, when its rows were first sealed, or else when the attempt began.
   int64_t made_ns = 0;
-  // The controllers' own: for files of a reused folder, their tables' positions in the draft.
+  // The controllers' own: for sealed files, their tables' positions in the draft. None stands for all the
+  // part's tables.
   std::map<SaveSpan, std::vector<uint16_t>> saves;
   SHEAF_FIELDS(upload, upserts, deletes, input, unused, opened, contested, ids, made_ns, saves)
 };

@@ -101,7 +101,11 @@ Status PartUpload::WriteFolder(const std::string& path, const FolderOptions& opt
   SHEAF_ASSIGN(const Input input,
                ScanVersionFolder(path, as_drafted, link_->options().interrupted, Extent::kPart));
   SHEAF_TRY(link_->Admit(input));
-  return WriteInput(input);
+  SHEAF_TRY(WriteInput(input));
+  for (const InputTable& table : input.tables) {
+    if (table.files) files_.emplace_back(table.name, *table.files);
+  }
+  return {};
 }
 
 Status PartUpload::WriteInput(const Input& input) {
@@ -115,7 +119,7 @@ Status PartUpload::WriteInput(const Input& input) {
     progress.total += table.rows + table.deletes;
   }
   is_export_ |= input.is_export;
-  NoteFiles(input);
+  NoteWhenMade(input);
   uint64_t halves = 0;  // A diff reads each row twice.
   const auto advance = [&](size_t records, size_t halves_each = 2) {
     progress.done = (halves += records * halves_each) / 2;
@@ -141,12 +145,13 @@ Status PartUpload::WriteInput(const Input& input) {
   return Latch(input.watch.Check());
 }
 
-// A queue of deltas may be sent long after it was made.
-void PartUpload::NoteFiles(const Input& input) {
+// Sealed rows date from their first seal, since a queue of saves may be sent much later.
+void PartUpload::NoteWhenMade(const Input& input) {
   for (const InputTable& table : input.tables) {
-    if (table.files) files_.emplace_back(table.name, *table.files);
-    const bool is_dated = input.delta && table.files && !table.files->saves.empty();
-    part_.made_ns = std::max(part_.made_ns, is_dated ? table.files->saves[0].last_changed : began_ns_);
+    int64_t made_ns = began_ns_;
+    if (table.files && !table.files->saves.empty())
+      made_ns = std::ranges::min(table.files->saves, {}, &SaveSpan::last_changed).last_changed;
+    part_.made_ns = std::max(part_.made_ns, made_ns);
   }
 }
 

@@ -45,7 +45,7 @@ class PartUpload final : public PartWriter {
   Result<const DraftTable*> FindTable(std::string_view name) const;
   Result<const DraftTable*> FindPatchedTable(std::string_view name) const;
   Status CheckFits(const InputTable& files) const;
-  void NoteFiles(const Input& input);
+  void NoteWhenMade(const Input& input);
   Status WriteDiff(const InputTable& table, const std::function<Status(uint64_t)>& advance);
   Result<HeldVersion> LocateBase();
   void TallySent();

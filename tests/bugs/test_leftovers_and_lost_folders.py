@@ -139,6 +139,29 @@ def test_a_rank_that_kept_its_own_sealed_folder_is_refused(shared: Cluster, tmp_
     must_hold(job.send(Send(RANKS, by_draft=True)), "rows of two saves")
 
 
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a seal seeks losses only if nothing is new")
+def test_a_seal_hides_no_lost_file_beside_a_new_one(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    job.rebuild()
+    job.write("delta/t", 1)
+    np.save(deleted := tmp_path / "delta/t/deleted.npy", [1])
+    job.date(str(deleted))
+    job.seal()
+    deleted.unlink()
+    job.write_dense()
+    must_hold(job.end(Send(("delta",), delta=True)), "half of a delta")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a seal matches a list's names exactly")
+def test_a_seal_heeds_a_list_with_longer_paths(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    job.write("t", 1)
+    job.write_list(*map(str, tmp_path.glob("t/*")))
+    job.write("t", 2, only="vectors")
+    assert job.send(Send())
+    must_hold(job.end(Send()), "a damaged row")
+
+
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:
     tables = {name: write_part(tmp_path / name, 1) for name in ("fresh", "stale")}
     sheaf.publish_parquet(shared, tables)

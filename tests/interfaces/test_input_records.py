@@ -785,7 +785,7 @@ def test_only_a_partition_that_is_no_writers_may_stay_frozen(
         models.parquet(tmp_path)
 
 
-@pytest.mark.parametrize("column", ["land", "machine"])
+@pytest.mark.parametrize("column", ["land", "machine", "date_shard"])
 def test_only_the_caller_knows_whether_other_partitions_are_writers(
     models: Models, tmp_path: Path, column: str
 ) -> None:

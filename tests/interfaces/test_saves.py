@@ -29,6 +29,7 @@ class Send:
     tables: tuple[str, ...] = ("t",)
     delta: bool = False
     by_draft: bool = False  # with a part for each path
+    after_part: Callable[[], object] = lambda: None
 
 
 class Job:
@@ -89,6 +90,7 @@ class Job:
             if refusal := self.command("draft", "write", *key, "--part", part, *flags, self.out / path):
                 assert self.command("draft", "commit", *key)
                 return refusal
+            how.after_part()
         return self.command("draft", "commit", *key)
 
     def end(self, how: Send, flag: str = "") -> str:
@@ -151,7 +153,7 @@ def a_rerun_with_the_bytes_of_a_refused_save(job: Job) -> Send:
     return Send()
 
 
-@sound
+@doubtful("--as-is")
 def a_delta_with_a_list_of_some_files(job: Job) -> Send:
     job.rebuild()
     job.write("t", 1)
@@ -212,6 +214,69 @@ def queue_of_deltas(job: Job, by_draft: bool) -> Send:
     for folder in "01":
         assert not job.send(Send((folder,), delta=True, by_draft=by_draft))
     return Send(("2",), delta=True, by_draft=by_draft)
+
+
+@sound
+def deltas_that_were_each_sealed_twice_before_the_folder_above(job: Job) -> Send:
+    job.rebuild()
+    for number in range(2):
+        job.write(f"{number}/t", number)
+        job.seal(str(number))
+        job.seal(str(number))
+    assert not job.end(Send(("0",), delta=True))
+    return Send(("1",), delta=True)
+
+
+@sound
+def a_queue_behind_its_own_base(job: Job) -> Send:
+    for number in range(3):
+        job.write(f"{number}/t", number)
+        job.seal()
+    assert not job.send(Send(("0",)))
+    assert not job.send(Send(("1",), delta=True))
+    return Send(("2",), delta=True)
+
+
+@sound
+def a_new_delta_with_a_list_and_later_weights(job: Job) -> Send:
+    job.rebuild()
+    job.clock = itertools.count(time.time_ns(), 10**6)
+    job.write("delta/t", 1)
+    job.write_list("delta/t/ids.npy", "delta/t/vectors.npy")
+    job.write_dense()
+    return Send(("delta",), delta=True)
+
+
+@doubtful("--skip '*:time'")
+def the_first_of_two_deltas_that_shared_a_seal(job: Job) -> Send:
+    job.rebuild()
+    for number in 1, 0:
+        job.write(f"{number}/t", number)
+    job.seal()
+    first, second = (Send((folder,), delta=True, by_draft=True) for folder in "01")
+    assert not job.send(first)
+    assert not job.send(second)
+    return first
+
+
+@doubtful("--skip '*:time'")
+def a_delta_from_before_a_return_to_an_older_save(job: Job) -> Send:
+    for number in range(2):
+        job.write(f"{number}/t", number)
+        job.seal()
+    whole, delta = Send(("0",)), Send(("1",), delta=True, by_draft=True)
+    assert not any(job.send(each) for each in (whole, delta, whole))
+    return delta
+
+
+@doubtful("--as-is")
+def old_rows_from_an_archive_that_cut_their_time(job: Job) -> Send:
+    save_twice(job, "t", "")
+    file = job.out / "t/vectors.npy"
+    os.utime(file, ns=((file.stat().st_mtime_ns - 1) // 10**9 * 10**9,) * 2)
+    job.write("t", 1, 1, only="ids")
+    del job.rows["t", 0]
+    return Send()
 
 
 def add_deltas(how: Send) -> None:
@@ -344,3 +409,15 @@ def test_a_save_that_can_mean_two_things_needs_the_flag_that_its_refusal_names(
     assert flag in job.end(how)
     assert job.end(how, flag) == ""
     job.must_serve_its_rows(how)
+
+
+@pytest.mark.parametrize(("before", "between"), [("rank0/t", ""), ("rank0/t", "all"), ("", "all")])
+def test_a_drafts_parts_are_compared_across_seals(job: Job, before: str, between: str) -> None:
+    def save_again() -> None:
+        for rank in range(2 if between else 0):
+            job.write(f"rank{rank}/t", 3, rank)
+        job.seal()
+
+    save_twice(job, "rank0/t rank1/t", before)
+    job.write_dense()
+    assert "two saves" in job.end(Send(RANKS[::-1], by_draft=True, after_part=save_again))

@@ -156,22 +156,33 @@ def test_no_compiler_folds_or_merges_a_lookup(
         assert statuses.tolist() == [sheaf.RowStatus.FOUND] * len(history)
 
 
-def test_inductor_keeps_lookups_in_their_order(cluster: Cluster, table: str, sparse: Embeddings) -> None:
+BRANCH_IS_UNORDERED = pytest.mark.xfail(strict=False, raises=StillBrokenError, reason="Inductor may choose")
+
+
+@pytest.mark.parametrize("in_branch", [False, pytest.param(True, marks=BRANCH_IS_UNORDERED)])
+def test_inductor_keeps_lookups_in_their_order(
+    cluster: Cluster, table: str, sparse: Embeddings, in_branch: bool
+) -> None:
     """It would save memory by making the largest last. At a cut-over, the versions would then go back."""
 
+    def look(ids: Tensor) -> Tensor:
+        return sparse(ids, ids).embeddings["clicked"] * 2
+
     def score(large: Tensor, small: Tensor, wide: Tensor) -> Tensor:
-        first, second = (sparse(ids, ids).embeddings["clicked"] for ids in (large, small))
+        first = sparse(large, large).embeddings["clicked"]
+        second = torch.cond(wide[0, 0] > 0, look, look, (small,)) if in_branch else look(small)
         return (second @ wide @ wide.T).sum() + first.sum()
 
     torch.compiler.reset()
     publish(cluster, table)
     inputs = torch.ones(3000, dtype=torch.int64), torch.ones(3, dtype=torch.int64), torch.ones(DIM, 4096)
+    sparse(*BATCH)
     compiled = torch.compile(score, fullgraph=True)
     compiled(*inputs)
     with torch.autograd.profiler.profile(record_shapes=True) as profile:
         compiled(*inputs)
     lookups = [event for event in profile.function_events if event.name == "sheaf::lookup"]
-    assert [event.input_shapes[1] for event in lookups] == [[3000], [3]]
+    must_hold([event.input_shapes[1] for event in lookups] == [[3000], [3]], "the second ran first")
 
 
 def test_one_model_reads_every_element_type(cluster: Cluster, table: str, sparse: Embeddings) -> None:
