@@ -13,4 +13,4 @@
 
 **Cost.** A model that got one thread keeps it until the router restarts. Nodes that join later add links to running models, for which only the caches make room; a restart counts them.
 
-**Test.** `SmallRouterTest` and `CachesGiveWayToEngines`.
+**Test.** `SmallRouterTest` and `CachesGiveWayToEnginesAndConnections`.

@@ -110,6 +110,11 @@ Status ConnectionQuota::Admit(Place& place, const Fd& socket, std::string_view n
   return {};
 }
 
+uint64_t ConnectionQuota::idle_bytes() {
+  const std::lock_guard lock(mutex_);
+  return count_ * kBytesPerConnection;
+}
+
 void ConnectionQuota::Displace(Place& place) {
   shutdown(place.socket_, SHUT_RDWR);
   Remove(place);

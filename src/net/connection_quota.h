@@ -66,6 +66,8 @@ class ConnectionQuota {
   // Before that, for a router's connection to this node. Routers make thousands, so kOverloaded if the memory
   // is full.
   Status CheckRoomForRouter(const Means& means = Means::OfProcess()) const;
+  // What clients' connections take while they are idle, at most.
+  uint64_t idle_bytes();
 
  private:
   size_t Files(const Means& means) const;

@@ -24,10 +24,11 @@ class EngineRoom {
     if (taken_ + BytesFor(wanted) <= Eighths(4)) return wanted;
     return taken_ + BytesFor(1) <= Eighths(6) ? 1 : 0;
   }
-  // For all the caches.
-  uint64_t cache_bytes() const {
-    const uint64_t left = Eighths(6) - std::min(Eighths(6), taken_);
-    return std::min<uint64_t>(CacheUpkeep::kMemory.bytes(), left);
+  // For all the caches, beside clients' connections. It moves in steps, since each change rebuilds them.
+  uint64_t CacheBytes(uint64_t connection_bytes) const {
+    const uint64_t left = Eighths(6) - std::min(Eighths(6), taken_ + connection_bytes);
+    const uint64_t step = std::max<uint64_t>(kCacheStep.bytes(), 1);
+    return std::min<uint64_t>(CacheUpkeep::kMemory.bytes(), left / step * step);
   }
   // How many IDs each of so many models may count for its clients' caches.
   static size_t ListedIds(size_t models) { return kLists.bytes() / kBytesPerListedId / models; }
@@ -38,6 +39,7 @@ class EngineRoom {
   static constexpr size_t kEngineBytes = size_t{1280} << 10;
   static constexpr MemoryPart kProcess{.most_bytes = size_t{32} << 20, .one_in = 4};
   static constexpr size_t kBytesPerListedId = 35 + (2 * 14);  // its counter, and its place in two lists
+  static constexpr MemoryPart kCacheStep{.one_in = 16};
   static constexpr MemoryPart kLists{.one_in = 16};
 
   static uint64_t Eighths(int count) { return count * MemoryPart{.one_in = 8}.bytes(); }

@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "base/log.h"
+#include "net/connection_quota.h"
 
 namespace sheaf {
 namespace {
@@ -161,7 +162,7 @@ void ServedModels::ShareListMemory() {
 }
 
 void ServedModels::ShareCacheMemory() {
-  const uint64_t all = Room().cache_bytes();
+  const uint64_t all = Room().CacheBytes(ConnectionQuota::OfProcess().idle_bytes());
   std::vector<uint64_t> wanted;
   ForEach([&](ServedModel& model) { wanted.push_back(model.engine.cache_upkeep().wanted_memory()); });
   // The small ones get what they want, and the others equal parts of the rest.

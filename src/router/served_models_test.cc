@@ -63,15 +63,16 @@ TEST_F(SmallRouterTest, KnownGapAnUnservedModelHoldsUpTheOthersPublishes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(ready_through, 0), "ready_through");
 }
 
-TEST(EngineRoom, CachesGiveWayToEngines) {
+TEST(EngineRoom, CachesGiveWayToEnginesAndConnections) {
   const TestMemoryLimit limit(2048);
   EngineRoom room(/*nodes=*/540, /*has_tls=*/true);
   room.Add(2);
-  EXPECT_EQ(room.cache_bytes(), 1024 << 20);
+  EXPECT_EQ(room.CacheBytes(0), 1024 << 20);
+  EXPECT_EQ(room.CacheBytes(1024 << 20) >> 20, 384);
   room.Add(62);
-  EXPECT_EQ(room.cache_bytes() >> 20, 556);
+  EXPECT_EQ(room.CacheBytes(0) >> 20, 512);
   room.Add(40);
-  EXPECT_EQ(room.cache_bytes(), 0);
+  EXPECT_EQ(room.CacheBytes(0), 0);
 }
 
 }  // namespace
