@@ -33,18 +33,18 @@ Result<std::optional<Witness::Record>> StampedRecord(Env& env, const Uid& foundi
   return std::optional(*std::move(record));
 }
 
-// A snapshot that has no spare may have been copied over a later folder. So a spare stays only if its newest
-// version is among the copies, and the catalog lacks that.
+// A snapshot that has no spare may have been copied over a later folder. So a spare stays only if it names a
+// version among the copies that the catalog lacks.
 Status StampSpare(Env& env, const std::optional<Catalog>& catalog, const Uid& founding, RestoreKind kind) {
   const Result<std::optional<Catalog>> stamped = Stamped(ReadSpareCatalog(env), founding, kind);
   if (!stamped.ok() || !*stamped) return {};
   const Catalog& spare = **stamped;
-  const Uid newest = spare.versions.empty() ? Uid() : spare.versions.back().manifest.identity;
+  const auto needs_spare = [&](const CopyRecord& copy) {
+    const Uid& version = copy.key.version;
+    return spare.FindVersion(version) != nullptr && (!catalog || catalog->FindVersion(version) == nullptr);
+  };
   const Result<CopyList> list = ReadCopyList(env);
-  const bool is_held = !list.ok() || std::ranges::any_of(list->copies, [&](const CopyRecord& copy) {
-    return copy.key.version == newest;
-  });
-  if (is_held && (!catalog || catalog->FindVersion(newest) == nullptr)) return WriteSpareCatalog(env, spare);
+  if (!list.ok() || std::ranges::any_of(list->copies, needs_spare)) return WriteSpareCatalog(env, spare);
   SHEAF_TRY(env.Remove(kSpareCatalogFile));
   return env.SyncFolder();
 }

@@ -78,7 +78,10 @@ TEST_F(RestoredFolder, ASpareCatalogStaysOnlyIfItAloneNamesAVersionOnTheDisk) {
   EXPECT_FALSE(stays_beside(second));
   Publish();
   EXPECT_FALSE(stays_beside(second));
-  EXPECT_TRUE(stays_beside(control_.catalog.Current()->manifest.identity));
+  const Uid third = control_.catalog.Current()->manifest.identity;
+  EXPECT_TRUE(stays_beside(third));
+  Publish();
+  EXPECT_TRUE(stays_beside(third));
 }
 
 TEST_F(RestoredFolder, AStampCanBeRepeatedAfterAPowerCutAtAnyStep) {
