@@ -15,10 +15,6 @@ In the seventh, a new client got `not_found` for its model in the middle of a re
 
 The same tester's five finds all came from reading the code and aiming at it, and none from these runs.
 
-Three of its leads were bugs: [a slow disk](bugs/slow-disk-holds-up-deltas.md), [a false warning](bugs/restart-causes-false-warning-of-copies.md) and [a repair that keeps crashing](bugs/crashing-repair-keeps-its-seat.md).
+Four of its leads were bugs: [a slow disk](bugs/slow-disk-holds-up-deltas.md), [a false warning](bugs/restart-causes-false-warning-of-copies.md), [a repair that keeps crashing](bugs/crashing-repair-keeps-its-seat.md) and [a copy that is never freed](bugs/late-node-keeps-abandoned-candidate.md).
 
 A zone that drops large packets stopped publishing for 19 s, and [still does](bugs/zone-behind-mtu-hole-stops-publishing.md).
-
-## Leads that nobody has followed
-
-- By reading: a late snapshot's sealed, unpublished copy may never be freed; and `sheaf.torch` remembers a dropped model until `disconnect()`, even after a restore.

@@ -71,11 +71,6 @@ Status CheckBase(const Catalog& catalog, const BeginDraft& request) {
                current);
 }
 
-uint32_t ShardCountOf(const Catalog& catalog, const std::string& model) {
-  const uint32_t own = catalog.Model(model).shard_count;
-  return own != 0 ? own : catalog.shard_count;
-}
-
 Result<DraftTable> CheckChange(const VersionRecord* current, const TableChange& change) {
   SHEAF_TRY(ValidateTableName(change.name));
   const TableEntry* old = FindTableIn(current, change.name);
@@ -193,7 +188,8 @@ Status PlanRestore(const Catalog& catalog, const BeginDraft& request, DraftRecor
   return {};
 }
 
-Status PlanRebalance(const Term& term, const BeginDraft& request, DraftRecord& draft) {
+Status PlanRebalance(const Term& term, const BeginDraft& request, const ModelScope& scope,
+                     DraftRecord& draft) {
   const VersionRecord* source = term.catalog.Current(draft.model);
   if (source == nullptr)
     return Error(Code::kNotFound, "there is nothing to rebalance: publish a version first");
@@ -203,8 +199,13 @@ Status PlanRebalance(const Term& term, const BeginDraft& request, DraftRecord& d
   draft.part_count = source->manifest.plan.shards;
   draft.senders.resize(draft.part_count);
   if (draft.label.empty()) draft.label = source->manifest.label;
-  return ChoosePlan(term, request,
-                    request.shards == 0 ? ShardCountOf(term.catalog, draft.model) : request.shards, draft);
+  const uint32_t own = ShardCountOf(term.catalog, draft.model);
+  const uint32_t shards = request.shards == 0 ? own : request.shards;
+  if (shards != own && shards != term.catalog.shard_count && !scope.all() && !request.dry_run) {
+    return Error(Code::kPermissionDenied,
+                 "a new shard count acts on the whole cluster, and the certificate covers only some models");
+  }
+  return ChoosePlan(term, request, shards, draft);
 }
 
 bool ChangesPlan(const Catalog& catalog, const DraftRecord& draft) {
@@ -345,6 +346,11 @@ std::string DescribeOccupants(const Catalog& catalog, const std::string& model) 
 
 }  // namespace
 
+uint32_t ShardCountOf(const Catalog& catalog, const std::string& model) {
+  const uint32_t own = catalog.Model(model).shard_count;
+  return own != 0 ? own : catalog.shard_count;
+}
+
 Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const ModelScope& scope) {
   SHEAF_TRY(CheckLimits(term.catalog, request));
   SHEAF_TRY(CheckBase(term.catalog, request));
@@ -366,7 +372,7 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const
   } else if (Restores(request.kind)) {
     SHEAF_TRY(PlanRestore(term.catalog, request, draft));
   } else if (request.kind == DraftKind::kRebalance) {
-    SHEAF_TRY(PlanRebalance(term, request, draft));
+    SHEAF_TRY(PlanRebalance(term, request, scope, draft));
   } else {
     return Error(Code::kInvalidArgument, "unknown kind of draft");
   }

@@ -31,4 +31,7 @@ Result<Uid> OpenDraft(Term& term, const BeginDraft& request, DraftRecord draft);
 // For a dry run: the ActingReplicas that the draft would have, of each shard that has seats already.
 Holders ForeseeReplicas(const Term& term, DraftRecord draft);
 
+// For the model's next rebuild or rebalance.
+uint32_t ShardCountOf(const Catalog& catalog, const std::string& model);
+
 }  // namespace sheaf

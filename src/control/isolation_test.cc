@@ -51,6 +51,24 @@ TEST(Isolation, ARebalanceLeavesTheShardCountOfAModelThatIsOnlyHeldOrOpen) {
   }
 }
 
+TEST(Isolation, OneModelsAdministratorDoesNotSetTheShardCountOfNewModels) {
+  TestCluster cluster(2);
+  for (const char* spare : {"x", "y", "z"}) cluster.AddNode(spare);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  ASSERT_THAT(cluster.Publish(InOther(TestCluster::Replace("2"))), IsVersion(2));
+  const auto rebalance_other = [&](const std::string& key, uint32_t shards) -> Result<uint64_t> {
+    const BeginDraft request = InOther(TestCluster::Rebalance(key, shards));
+    SHEAF_TRY(cluster.CallOnce(kBeginRebalance, request, ModelScope{{"other"}}));
+    return cluster.Commit({.key = key, .model = "other"});
+  };
+  for (const uint32_t shards : {1, 3})
+    ASSERT_THAT(rebalance_other("new count", shards), FailsWith(Code::kPermissionDenied, "whole cluster"));
+  ASSERT_THAT(cluster.Publish(TestCluster::Rebalance("grow", 3)), IsVersion(3));
+  ASSERT_THAT(rebalance_other("in place", 0), IsVersion(4));
+  EXPECT_EQ(cluster.Saved().shard_count, 3);
+  EXPECT_THAT(rebalance_other("follow", 3), IsVersion(5));
+}
+
 TEST_F(IsolationTest, OpenDraftsAreCountedByModel) {
   int open = 0;
   while (Write(InOther(Replace(Cat(open)))).ok()) ++open;

@@ -93,8 +93,9 @@ Status CheckPatchedRows(const Term& term, const DraftRecord& draft) {
   return {};
 }
 
-// New models get it too, and the others keep theirs.
+// If it is a change, new models get it too, and the others keep theirs.
 void SetShardCount(Catalog& catalog, const std::string& name, uint32_t shards) {
+  if (shards == ShardCountOf(catalog, name)) return;
   const auto keep_count = [&](const std::string& model) {
     uint32_t& own = catalog.EditModel(model).shard_count;
     if (own == 0) own = catalog.shard_count;

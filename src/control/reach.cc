@@ -22,6 +22,13 @@ void Reach::OnChecked(const AddressCheck& check, const Result<ProcessToken>& ans
   if (fleet.HasDisowned(check.node.name)) by_leader_.CallAgainSoon(check.node.name, fleet);
 }
 
+std::vector<AddressCheck> Reach::TakeDueForRouters(const Fleet& fleet, const std::vector<NodeInfo>& routers) {
+  has_routers_ = !routers.empty();
+  const auto is_up = [&](const NodeInfo& router) { return fleet.IsRouterUp(router.name); };
+  if (has_routers_ && fleet.InElectionGrace() && std::ranges::none_of(routers, is_up)) return {};
+  return by_routers_.TakeDue(fleet);
+}
+
 void Reach::OnRouterCalled(const std::string& name, bool answered) {
   if (answered) {
     router_misses_.erase(name);
@@ -40,6 +47,10 @@ bool Reach::IsUnreached(const std::string& name, const Fleet& fleet) const {
 
 bool Reach::Answers(const std::string& name, const Fleet& fleet) const {
   if (!fleet.IsUp(name) || IsUnreached(name, fleet)) return false;
+  if (has_routers_ && fleet.nodes().at(name).process != 0 && !by_routers_.HasAnswered(name, fleet) &&
+      !by_routers_.Misses(name, fleet)) {
+    return false;
+  }
   return !by_leader_.any_answered() || fleet.nodes().at(name).process == 0 ||
          by_leader_.HasAnswered(name, fleet);
 }

@@ -24,7 +24,7 @@ class Reach {
 
   // The same calls, for the routers to make. Each must end in OnCheckedByRouters. It is missed only if there
   // are routers, and each has tried in vain.
-  std::vector<AddressCheck> TakeDueForRouters(const Fleet& fleet) { return by_routers_.TakeDue(fleet); }
+  std::vector<AddressCheck> TakeDueForRouters(const Fleet& fleet, const std::vector<NodeInfo>& routers);
   void OnCheckedByRouters(const AddressCheck& check, bool missed, const Fleet& fleet) {
     by_routers_.OnEnded(check, !missed, fleet);
   }
@@ -37,7 +37,7 @@ class Reach {
   std::optional<Duration> UnreachedFor(const std::string& name, const Fleet& fleet) const {
     return by_leader_.BlamedFor(name, fleet);
   }
-  // Whether it is not unreached, and has answered since it started.
+  // Whether it is not unreached, and has answered the leader and a router since it started.
   bool Answers(const std::string& name, const Fleet& fleet) const;
 
   // The live servers that have failed several calls in a row, in words. Empty if there are none.
@@ -47,6 +47,7 @@ class Reach {
  private:
   AddressCalls by_leader_;
   AddressCalls by_routers_;
+  bool has_routers_ = false;
   std::map<std::string, uint32_t> router_misses_;
 };
 

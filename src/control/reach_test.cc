@@ -191,6 +191,29 @@ TEST_F(UnreachedNode, IsNoCopyIfOnlyRoutersMissItButKeepsItsSeat) {
   EXPECT_TRUE(MayStop("s0r1"));
 }
 
+TEST_F(UnreachedNode, LetsNoOtherStopBeforeARouterHasReachedItsProcessUnderThisLeader) {
+  const auto ever_may_stop = [&] {
+    bool may_stop = false;
+    for (const Time end = now + 15s; now < end; Run(100ms)) may_stop |= MayStop("s0r1");
+    return may_stop;
+  };
+  router_version = 1;
+  Run(2s);
+  ASSERT_TRUE(MayStop("s0r1"));
+  nodes["s0r0"].takes_routers_calls = false;
+  Restart("s0r0");
+  Run(100ms);
+  EXPECT_FALSE(ever_may_stop());
+  router_version.reset();  // It takes a moment to find the new leader.
+  Elect();
+  Run(1s);
+  EXPECT_FALSE(MayStop("s0r1"));
+  router_version = 1;
+  EXPECT_FALSE(ever_may_stop());
+  nodes["s0r0"].takes_routers_calls = true;
+  EXPECT_TRUE(ever_may_stop());
+}
+
 TEST_F(UnreachedNode, CountsIfTheRoutersReachNoneButTheLeaderDoes) {
   for (auto& [name, node] : nodes) node.takes_routers_calls = false;
   Run(1min);

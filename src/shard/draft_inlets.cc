@@ -1,5 +1,7 @@
 #include "shard/draft_inlets.h"
 
+#include "base/memory_ledger.h"
+
 namespace sheaf {
 namespace {
 
@@ -27,6 +29,15 @@ Status DraftInlet::CheckRoom(const DraftKey& key, uint64_t taken_bytes) {
   refusal = store.BeginDraft(trial, room.others_bytes)
                 .Within("the other models need room for their next publishes");
   store.CloseDraft(refusal.ok() ? trial : key);
+  return refusal;
+}
+
+Status DraftInlet::CheckSpare(const DraftKey& key, uint64_t bytes) {
+  const Status fits = CheckMemoryRoom(/*bytes=*/0, bytes);
+  if (fits.ok()) return {};
+  refusal =
+      Status(Code::kNoSpace, fits.message()).Within("the catalog needs room, by its versions and tables");
+  store.CloseDraft(key);
   return refusal;
 }
 

@@ -23,6 +23,8 @@ struct DraftInlet {
 
   // Counts memory that the draft has taken, and closes the draft if that breaks its terms. For Lane::kStore.
   Status CheckRoom(const DraftKey& key, uint64_t taken_bytes);
+  // Likewise, unless the container has this much free for the catalog.
+  Status CheckSpare(const DraftKey& key, uint64_t bytes);
 
   // Checks the rows against the draft and appends them. For Lane::kStore.
   Status Write(const WriteRows& message);

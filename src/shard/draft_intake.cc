@@ -16,6 +16,22 @@ constexpr MemoryPart kQueue{.most_bytes = size_t{64} << 20, .one_in = 32};
 // is too little for one table in 700.
 constexpr double kSpareDeviations = 3;
 
+// While a catalog arrives, is witnessed and is stored, a node has so many more decoded ones than at rest.
+constexpr uint64_t kCatalogsInPassing = 4;
+
+// What must stay free for the catalogs that follow. A drop or a rebalance is a way to get memory, and needs
+// none.
+uint64_t RoomForCatalogs(const Catalog& catalog, const DraftRecord& draft) {
+  const auto is_drop = [](const DraftTable& table) { return table.change == ChangeKind::kDrop; };
+  if (draft.kind != DraftKind::kPublish || std::ranges::all_of(draft.tables, is_drop)) return 0;
+  uint64_t bytes = 0;
+  for (const VersionRecord& version : catalog.versions) {
+    bytes += version.tables.size() * (sizeof(TableEntry) + sizeof(TableRecord));
+    for (const auto& holders : version.holders) bytes += holders.size() * sizeof(std::string);
+  }
+  return kCatalogsInPassing * bytes;
+}
+
 struct Expectation {
   uint64_t memory_bytes = 0;
   std::vector<ExpectedTable> tables;
@@ -98,10 +114,12 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const CopyKey base = LikelyBase(catalogs_.known(), store_, draft.model, shard);
   context_.host.Compute(
       Lane::kStore,
-      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base)] {
+      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base),
+       spare_bytes = RoomForCatalogs(catalogs_.known(), draft)]() -> Status {
         inlets.Open(key, inlet);
-        const Status begun = inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables);
-        return begun.ok() ? inlet->CheckRoom(key, expectation.memory_bytes) : begun;
+        SHEAF_TRY(inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables));
+        SHEAF_TRY(inlet->CheckRoom(key, expectation.memory_bytes));
+        return inlet->CheckSpare(key, spare_bytes);
       },
       // A retired copy is deleted only after the catalog that retires it has been stored.
       [this, key, may_free_more = catalogs_.writing()](const Status& status) {

@@ -1,4 +1,6 @@
 // Which catalogs a node takes when its witness record is ahead of its own.
+#include <gtest/gtest-spi.h>
+
 #include "shard/catalog_files.h"
 #include "shard/restored_folder.h"
 #include "sim/test_nodes.h"
@@ -53,6 +55,27 @@ TEST_F(NodeRecordTest, ARestoredNodeTakesNoPeersLaterSnapshot) {
   EXPECT_FALSE(Takes(later));
   later.just_restored = false;
   EXPECT_TRUE(Takes(later));
+}
+
+// Open: journal/bugs/late-node-keeps-abandoned-candidate.md.
+TEST_F(NodeRecordTest, KnownGapItFreesACandidateThatTheClusterWentOnWithout) {
+  control_.catalog.lineage.branches = {{.ballot = {1, 0}}};
+  Restart(0);
+  TellAll();
+  const Catalog earlier = control_.catalog;
+  const CopyKey candidate{Seal(ChangeKind::kReplace, CountingRows(10, 200)), 0};
+  ASSERT_TRUE(node().CopiesOnDisk().contains(candidate));
+
+  Catalog resumed = earlier;
+  resumed.lineage.Succeed(earlier.stamp);
+  resumed.lineage.branches.push_back({earlier.stamp, {5, 0}, earlier.next_serial, earlier.next_serial + 100});
+  resumed.next_serial += 100;
+  resumed.stamp.revision.epoch = 5;
+  ASSERT_TRUE(Takes(resumed));
+  for (const uint64_t value : {300, 400}) Publish(ChangeKind::kReplace, CountingRows(10, value));
+  simulator_.RunFor(1h);
+  const bool is_kept = node().CopiesOnDisk().contains(candidate);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_kept), "is_kept");
 }
 
 TEST_F(NodeRecordTest, AStampHoldsThoughOnlyTheRecordHadTheCluster) {

@@ -1,4 +1,5 @@
 // A node's background work gets done, whatever else goes on.
+#include "base/test_memory_limit.h"
 #include "sim/test_nodes.h"
 
 namespace sheaf::sim {
@@ -69,6 +70,26 @@ TEST_F(NodeUpkeepTest, AnOpenDraftDoesNotSlowASweepThatIsOverdue) {
   ASSERT_TRUE(simulator_.RunUntil(kAmpleTime, [&] { return nodes_[0]->CopiesOnDisk().size() == 1; }));
   EXPECT_TRUE(simulator_.RunUntil(2s, [&] { return !HasFirstSegment(); }));
   EXPECT_EQ(Read(0, delta), "8");
+}
+
+TEST_F(NodeTest, ItTakesNoDraftWhileALargeCatalogWouldFillItsContainer) {
+  StartNodes();
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  VersionRecord& version = control_.catalog.versions.back();
+  for (int table = 1000; table < 5000; ++table) {
+    version.manifest.tables.push_back(version.manifest.tables.front());
+    version.manifest.tables.back().name = Cat("table", table);
+    version.tables.emplace_back();
+  }
+  const auto write_beside = [&](uint64_t used_mebibytes) {
+    const TestMemoryLimit limit(1024, used_mebibytes);
+    control_.Open(ChangeKind::kPatch, CountingRows(1, 5));
+    TellAll();
+    simulator_.RunFor(kAmpleTime);
+    return Call(0, kWriteRows, Encode(control_.Rows())).status();
+  };
+  EXPECT_EQ(write_beside(900).message(), "");
+  EXPECT_THAT(write_beside(958).message(), testing::HasSubstr("the catalog needs room"));
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+# A node keeps a candidate that a restore went on without
+
+**Open.** Found by a model tester, by reading. A test of a node's agent shows it. It has not been run on a real cluster.
+
+**How it shows.** A node's snapshot is a little later than the restored ones, and has a sealed candidate that had no number yet. The node starts late and joins, since it knows no version that the cluster lacks.
+The candidate stays on its disk for good. So would one on a node that returns after its loss was accepted.
+
+**Cause.** A copy from the abandoned history goes only on `--discard-history`, and this node is listed under no history.
+
+| Option, not built | Verdict |
+|---|---|
+| Delete every copy with a skipped serial once the node has joined | A node that has lost its catalog joins too, and its copies may be the last of a confirmed version. |
+| Delete those that the node's former catalog had as candidates with no number | That catalog may have lagged, and the abandoned history may have confirmed them. |
+| Count the node as another history | It would be out of service until an administrator acts, for rows that were most likely never published. |
+| Let `sheaf recover` list such copies, and discard them on request | The one to try. It needs a field in the heartbeat. |
+
+Keeping the copy costs room, and loses nothing.
+
+**Test.** `NodeRecordTest.KnownGapItFreesACandidateThatTheClusterWentOnWithout`.

@@ -1,0 +1,14 @@
+# Pins of tiny deltas got every replica killed
+
+**Found by** a model tester. Nodes in containers of 256 MiB held 165 MiB, with 2,000 tiny tables. At about the 25th pinned delta the kernel killed all three, and no publish had been refused. `cb1553f8` has it too.
+
+**Cause.** Each version has a record for each table, which takes several times as much memory decoded as stored. What a node keeps at rest is measured, and counts against drafts.
+But a new catalog is decoded several more times on its way in, and those copies outgrew the margin of 16 MiB.
+
+**Fix.** A node opens a publish only if its container has room for four more decoded catalogs beside the draft. Drops, rollbacks and rebalances are exempt.
+
+**Cost.** A nearly full node with a large catalog refuses publishes, with `no_space`, until versions are unpinned. With 40 tables and 10 versions, the room is under 1 MiB.
+
+**What is left.** Only a draft's holders can refuse it. Controllers, routers and other nodes get the catalog or its views whatever their room, and nothing charges for that.
+
+**Test.** `NodeTest.ItTakesNoDraftWhileALargeCatalogWouldFillItsContainer`.
