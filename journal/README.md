@@ -201,6 +201,7 @@ The manual lists [what is still open](../README.md#known-issues).
 | [cost-of-release-0.2.0](cost-of-release-0.2.0.md) | 2027-01-09 | The main job before and after the fixes since `cb1553f8` |
 | [recording-real-disks](recording-real-disks.md) | 2027-01-09 | An outside record through power cuts, failing disks, restores and upgrades |
 | [recording-every-client](recording-every-client.md) | 2027-01-09 | An outside record with every client, clock steps, limits and models |
+| [seeds-that-fail](seeds-that-fail.md) | 2027-01-09 | Five simulated runs of 10,000 that fail, and what is known of each |
 | [eased-tests](eased-tests.md), [input-tests-reviewed](input-tests-reviewed.md), [changed-tests-reviewed](changed-tests-reviewed.md) | 2027-01-07 | The verdict on each test that was eased after it failed |
 | [durability-rules-undone](durability-rules-undone.md) | 2027-01-09 | Which test fails without each rule of durability |
 | [later-tests-reviewed](later-tests-reviewed.md) | 2027-01-09 | The verdicts on tests that the fixes since `cb1553f8` changed last |

@@ -5,9 +5,11 @@
 **Cause.** Each version has a record for each table, which takes several times as much memory decoded as stored. What a node keeps at rest is measured, and counts against drafts.
 But a new catalog is decoded several more times on its way in, and those copies outgrew the margin of 16 MiB.
 
-**Fix.** A node opens a publish only if its container has room for four more decoded catalogs beside the draft. Drops, rollbacks and rebalances are exempt.
+**Fix.** A node opens a publish only if its container has room for eight more decoded catalogs beside the draft. Drops, rollbacks and rebalances are exempt.
 
 **Cost.** A nearly full node with a large catalog refuses publishes, with `no_space`, until versions are unpinned. With 40 tables and 10 versions, the room is under 1 MiB.
+
+**What failed.** Room for four passed the unit test, and the real nodes still died, at the 23rd pin. With eight the publish was refused in three runs of three, and the nodes peaked at about 245 MiB. The figure is measured, not derived.
 
 **What is left.** Only a draft's holders can refuse it. Controllers, routers and other nodes get the catalog or its views whatever their room, and nothing charges for that.
 

@@ -16,8 +16,8 @@ constexpr MemoryPart kQueue{.most_bytes = size_t{64} << 20, .one_in = 32};
 // is too little for one table in 700.
 constexpr double kSpareDeviations = 3;
 
-// While a catalog arrives, is witnessed and is stored, a node has so many more decoded ones than at rest.
-constexpr uint64_t kCatalogsInPassing = 4;
+// What a node takes while a catalog arrives, is witnessed and is stored, in decoded ones, with some to spare.
+constexpr uint64_t kCatalogsInPassing = 8;
 
 // What must stay free for the catalogs that follow. A drop or a rebalance is a way to get memory, and needs
 // none.
