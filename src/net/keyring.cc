@@ -33,7 +33,7 @@ using Certificates = std::unique_ptr<STACK_OF(X509), FreeCertificates>;
 constexpr Duration kReadPatience = 20ms;
 constexpr Duration kHungAfter = 5s;
 constexpr Duration kWarnEvery = 6h;
-constexpr size_t kParsingBytesPerByte = 3;  // of a file with a long revocation list
+constexpr size_t kParsingBytesPerByte = 3;   // of a file with a long revocation list
 constexpr int64_t kReplaceAheadSeconds = 5;  // of a bundled authority's end: several looks at the files
 
 std::unique_ptr<BIO, decltype(&BIO_free)> Open(std::string_view pem) {
@@ -197,8 +197,7 @@ int64_t ChainEnd(X509* holder, const Certificates& own, const Certificates& auth
 }
 
 // Whether every way from `authority` up through `all` meets a revoked certificate.
-bool IsRevoked(X509* authority, const Certificates& all, const Revocations& serials,
-               int steps = 6) {
+bool IsRevoked(X509* authority, const Certificates& all, const Revocations& serials, int steps = 6) {
   if (serials.Contains(SerialOf(authority))) return true;
   const auto signed_it = [&](X509* issuer) { return Signed(issuer, authority); };
   if (steps == 0 || IsRoot(authority) || !Any(all, signed_it)) return false;
@@ -488,7 +487,8 @@ std::optional<Status> Keyring::Look(const std::string& cluster_name, Time now) {
 Status Keyring::Take(const PemTexts& texts, const std::string& cluster_name) {
   if (const auto keys = current(); texts.Checksum() == keys->checksum && time(nullptr) < keys->reload_unix_s)
     return {};
-  SHEAF_TRY(MemoryAccount().Check(kParsingBytesPerByte * texts.ca.size(), /*is_large=*/false).Within(files_.ca));
+  SHEAF_TRY(
+      MemoryAccount().Check(kParsingBytesPerByte * texts.ca.size(), /*is_large=*/false).Within(files_.ca));
   Credentials files = files_;
   files.cluster = cluster_name;
   SHEAF_ASSIGN(Keys keys, Keys::Load(files, texts, role_, /*renewal=*/true));

@@ -74,7 +74,8 @@ bool CatchUp::HasRegained(const DraftKey& key, const OldDraft& old, const std::v
     const auto gap = std::ranges::find(gaps, copy, [](const Gap& each) { return each.duty.key; });
     if (gap != gaps.end() && !IsExcused(*gap)) return false;
     // It may be sealed again on another base, which takes the uploads, and no peer hands those on by now.
-    const bool had_uploads = key.shard < draft->holders.size() && Lists(draft->holders[key.shard], context_.name());
+    const bool had_uploads =
+        key.shard < draft->holders.size() && Lists(draft->holders[key.shard], context_.name());
     if (gap == gaps.end() && !had_uploads) return true;
   }
   return std::ranges::all_of(DraftPeers(*draft, key.shard, context_.name()), [&](const std::string& peer) {

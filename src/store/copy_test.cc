@@ -115,7 +115,8 @@ TEST(Scan, LeavesTheStoreAllThatItsLimitAllows) {
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, 1)}}));
   ASSERT_GT(MemoryRoom(), kRows * 9);  // The whole order would fit.
   ASSERT_FALSE(node.store->Find(Key(1))->Scan({}, 100).done);
-  ASSERT_OK(node.store->BeginDraft(Key(2), node.options.memory_limit_bytes - node.store->usage().memory_bytes));
+  ASSERT_OK(
+      node.store->BeginDraft(Key(2), node.options.memory_limit_bytes - node.store->usage().memory_bytes));
 }
 
 TEST_F(CopyTest, AnyCursorAndAnySizeAreSafe) {

@@ -9,7 +9,8 @@ namespace sheaf {
 ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   const Time given_up = Now() - options_.scan_patience;
   for (const auto& [key, held] : copies_) {
-    for (const Snapshot::Handle& table : held.copy->snapshots()) table->scan_orders().ForgetUnusedSince(given_up);
+    for (const Snapshot::Handle& table : held.copy->snapshots())
+      table->scan_orders().ForgetUnusedSince(given_up);
   }
   ScrubProgress progress;
   if (!scrubber_) {

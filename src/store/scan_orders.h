@@ -17,8 +17,8 @@ namespace sheaf {
 
 // Each node's index has its own secret order, so a scan goes by ID, and any peer can take it over. Sorting
 // for every chunk would be too slow: the sorted IDs are kept here while a scan uses them, and count towards
-// the server's memory from before they are listed. If that is short, only a few stretches of them are kept, which take
-// about a byte for each row, and the table is listed again for each stretch. Thread-safe.
+// the server's memory from before they are listed. If that is short, only a few stretches of them are kept,
+// which take about a byte for each row, and the table is listed again for each stretch. Thread-safe.
 class ScanOrders {
  public:
   // The same IDs at every call, each once and in any order.

@@ -17,9 +17,9 @@
 #include <string>
 #include <vector>
 
+#include "base/clock.h"
 #include "model/records.h"
 #include "sheaf/status.h"
-#include "base/clock.h"
 #include "store/copy.h"
 #include "store/env.h"
 #include "store/seal_spec.h"
@@ -32,7 +32,7 @@ struct StoreOptions {
   // Called before a draft is refused memory, to release any handles of dropped copies that can be spared.
   std::function<void()> make_room = [] {};
   Duration scan_patience = 30s;  // Scrub frees the sorted IDs of a scan that has asked for nothing this long.
-  size_t threads = 1;  // The most that one call may use for loading or indexing many rows.
+  size_t threads = 1;            // The most that one call may use for loading or indexing many rows.
 };
 
 struct StoreUsage {
