@@ -6,4 +6,4 @@
 
 **Fix.** A batch whose shard refuses, or is out of reach, starts again if its version's holders have changed.
 
-**Test.** `BatchRunnerTest.ALookupFollowsItsShardToNewHolders`. **Cost.** Its other calls are made again.
+**Test.** `MovedShardTest.ALookupFollowsItToNewHolders`. **Cost.** Its other calls are made again.

@@ -21,4 +21,4 @@
 **What is left.** A lookup with less time than two handshakes fails, as a new client's would. Only old holders that kept their copies for any paused client could prevent that, and then no drain would end.
 
 **Test.** `WholeShard.KeepsItsOldHoldersUntilReadersHavePolledForTheNew`.
-`WholeShard.ANewLeaderKeepsThemToo` and `BatchRunnerTest.ItDoesSoTheMomentThatTheViewShowsThem`. `KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders` pins the rest.
+`WholeShard.ANewLeaderKeepsThemToo` and `MovedShardTest.ItDoesSoTheMomentThatTheViewShowsThem`. `KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders` pins the rest.

@@ -6,6 +6,7 @@
 #include <list>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/clock.h"
@@ -57,6 +58,11 @@ struct PendingLookup {
   void Cancel() const;
   bool IsNearlyOutOfTime(Time now) const { return (deadline - now) * 10 < deadline - arrived; }
   bool cancelled() const { return request.cancel.stop_requested(); }
+  // It ceases to count in the engine's limit. Returns what it counted for.
+  size_t Waive() {
+    waived_bytes += admitted_bytes;
+    return std::exchange(admitted_bytes, 0);
+  }
 
   Request request;
   uint64_t own_floor;  // the caller's min_version, which the request's may come to exceed
@@ -89,6 +95,7 @@ struct PendingLookup {
   uint64_t caller = 0;             // callers take turns
   Duration patience{};             // how long it may wait for company while the engine is idle
   size_t admitted_bytes = 0;       // what it counts for in the engine's limit, until that is released
+  size_t waived_bytes = 0;         // what it counted for, if it has ceased to because it only waited
 };
 
 // Any number may wait, and a full heap leaves only small blocks (base/reserve.h).

@@ -84,7 +84,7 @@ void BatchRunner::Start(Lookups lookups, Time now) {
     } else if (Status foreign = CheckModel(*routes_, lookup); !foreign.ok()) {
       Answer(std::move(lookup), FailedAnswer(std::move(foreign)));
     } else if (!version) {
-      released_bytes_ += std::exchange(lookup.admitted_bytes, 0);
+      released_bytes_ += lookup.Waive();
       parked_.Park(std::move(lookup), *routes_, now, answered_);
     } else if (now >= lookup.deadline) {
       AnswerPtr answer = FailedAnswer(Error(Code::kDeadlineExceeded,
@@ -245,6 +245,9 @@ void BatchRunner::StartAgain(PendingBatch& batch, uint64_t min_version) {
 }
 
 void BatchRunner::HandOver(Time now) {
+  size_t waived_bytes = 0;
+  for (const Answered& answered : answered_) waived_bytes += answered.lookup.waived_bytes;
+  if (waived_bytes > 0) host_.Burden(context_.paths.thread(), waived_bytes);
   size_t late_bytes = 0;
   for (auto& [lookup, answer, member] : answered_) {
     if (lookup.meter != nullptr && answer->status().ok()) lookup.meter->CountLatency(now - lookup.arrived);
@@ -258,7 +261,7 @@ void BatchRunner::HandOver(Time now) {
   }
   answered_.clear();
   // Only now, so that a slow callback counts as load.
-  if (released_bytes_ > 0)
+  if (released_bytes_ > 0 || waived_bytes > 0)
     host_.Release(context_.paths.thread(), std::exchange(released_bytes_, 0), late_bytes);
 }
 

@@ -25,6 +25,9 @@ class BatchRunner {
     virtual void Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) = 0;
     // Lookups that counted for `bytes` have left; those that used nearly all their time, for `late_bytes`.
     virtual void Release(size_t thread, size_t bytes, size_t late_bytes) = 0;
+    // Until its next Release(), the thread runs the callbacks of lookups that had ceased to count for
+    // `bytes`.
+    virtual void Burden(size_t /*thread*/, size_t /*bytes*/) {}
     // A lookup has waited for its version, among many, and counts for nothing. It must go through the queue
     // again.
     virtual void Enqueue(PendingLookup lookup) = 0;

@@ -230,6 +230,7 @@ class BatchRunnerTest : public testing::Test,
   size_t usual_in_process_ = SIZE_MAX;
   size_t most_in_process_ = SIZE_MAX;
   size_t released_ = 0;  // Each lookup counts for one byte.
+  size_t burden_ = 0;
   int seeks_ = 0;
   int searches_ = 0;
   int views_asked_ = 0;
@@ -267,7 +268,11 @@ class BatchRunnerTest : public testing::Test,
   const Currency& currency() const override { return *currency_; }
   void Refresh() override { ++views_asked_; }
   void Sample(const PendingLookup& /*lookup*/, const VersionRoutes& /*version*/, Time /*now*/) override {}
-  void Release(size_t /*thread*/, size_t bytes, size_t /*late_bytes*/) override { released_ += bytes; }
+  void Release(size_t /*thread*/, size_t bytes, size_t /*late_bytes*/) override {
+    released_ += bytes;
+    burden_ = 0;
+  }
+  void Burden(size_t /*thread*/, size_t bytes) override { burden_ += bytes; }
   SharedBudget& budget() override { return budget_; }
   void Enqueue(PendingLookup lookup) override { ready_.push_back(std::move(lookup)); }
   bool OthersWait(Time /*now*/) const override { return others_wait_; }
@@ -587,6 +592,19 @@ TEST_F(BatchRunnerTest, ALookupThatAwaitsOnlyASilentShardLeavesItsRoomToOthers) 
   Answer(unanswered);
   EXPECT_EQ(asked.code(), Code::kOk);
   EXPECT_EQ(released_, 1);
+}
+
+TEST_F(BatchRunnerTest, ItsCallbackIsLoadAllTheSame) {
+  Begin(LookupPath::kDirect);
+  Ask("wide", 100, {.deadline = 1s});
+  size_t during_callback = 0;
+  ready_.back().done = [&](const AnswerPtr&) { during_callback = burden_; };
+  Go();
+  Wait(10ms);
+  ASSERT_EQ(released_, 1);
+  AnswerAll();
+  EXPECT_EQ(during_callback, 1);
+  EXPECT_EQ(burden_, 0);
 }
 
 TEST_F(BatchRunnerTest, OneThatAwaitsABusyShardKeepsIt) {
@@ -1943,38 +1961,45 @@ TEST_F(CutOffNodeTest, ItsReplyToAHedgeDoesNotEndAQuestion) {
 
 // Holders that change
 
-TEST_F(BatchRunnerTest, ALookupFollowsItsShardToNewHolders) {
-  Begin(LookupPath::kDirect);
-  const Asked& asked = Ask("wide", 1, {.deadline = 1s});
-  Go();
-  const Sent first = std::exchange(sent_, {}).at(0);
-  Reply(first, Error(Code::kVersionUnavailable, "not held"));
-  view_.versions[0].holders[first.peer] = {(first.peer + 1) % kShards};
-  ShowView();
+// A lookup's shard has left the only holder that the view shows.
+class MovedShardTest : public BatchRunnerTest {
+ protected:
+  const Asked& AskAndBeRefused(std::chrono::microseconds deadline) {
+    Begin(LookupPath::kDirect);
+    const Asked& asked = Ask("wide", 1, {.deadline = deadline});
+    Go();
+    const Sent first = std::exchange(sent_, {}).at(0);
+    old_holder_ = first.peer;
+    Reply(first, Error(Code::kVersionUnavailable, "not held"));
+    return asked;
+  }
+  void ShowTheNewHolder() {
+    view_.versions[0].holders[old_holder_] = {(old_holder_ + 1) % kShards};
+    ShowView();
+  }
+
+  PeerId old_holder_ = 0;
+};
+
+TEST_F(MovedShardTest, ALookupFollowsItToNewHolders) {
+  const Asked& asked = AskAndBeRefused(1s);
+  ShowTheNewHolder();
   Wait(50ms);
-  AnswerAll(/*silent=*/first.peer);
+  AnswerAll(/*silent=*/old_holder_);
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
-TEST_F(BatchRunnerTest, ItDoesSoTheMomentThatTheViewShowsThem) {
-  Begin(LookupPath::kDirect);
-  const Asked& asked = Ask("wide", 1, {.deadline = 30ms});
-  Go();
-  const Sent first = std::exchange(sent_, {}).at(0);
-  Reply(first, Error(Code::kVersionUnavailable, "not held"));
+TEST_F(MovedShardTest, ItDoesSoTheMomentThatTheViewShowsThem) {
+  const Asked& asked = AskAndBeRefused(30ms);
   Wait(11ms);
-  view_.versions[0].holders[first.peer] = {(first.peer + 1) % kShards};
-  ShowView();
-  AnswerAll(/*silent=*/first.peer);
+  ShowTheNewHolder();
+  AnswerAll(/*silent=*/old_holder_);
   EXPECT_EQ(asked.code(), Code::kOk);
 }
 
 // As after a pause in which all of the shard's replicas were drained.
-TEST_F(BatchRunnerTest, KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders) {
-  Begin(LookupPath::kDirect);
-  const Asked& asked = Ask("wide", 1, {.deadline = 30ms});
-  Go();
-  Reply(std::exchange(sent_, {}).at(0), Error(Code::kVersionUnavailable, "not held"));
+TEST_F(MovedShardTest, KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders) {
+  const Asked& asked = AskAndBeRefused(30ms);
   Wait(19ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asked.answer), "asked.answer");
 }

@@ -290,6 +290,11 @@ void Engine::Release(size_t thread, size_t bytes, size_t late_bytes) {
   if (!queue_.empty()) DecideSoon(std::move(lock));
 }
 
+void Engine::Burden(size_t thread, size_t bytes) {
+  const std::lock_guard lock(queue_mutex_);
+  queue_.Burden(thread, bytes);
+}
+
 bool Engine::OthersWait(Time now) const {
   return is_queue_blocked_ || IsOverloaded(now) || options_.budget->has_line() ||
          open_calls_ >= kManyOpenCalls;

@@ -98,6 +98,7 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
     if (options_.reports_traffic) upkeep_->Sample(lookup, version, now);
   }
   void Release(size_t thread, size_t bytes, size_t late_bytes) override;
+  void Burden(size_t thread, size_t bytes) override;
   void Enqueue(PendingLookup lookup) override;
   void OnSlowLookup(const std::string& trace) override;
   SharedBudget& budget() override { return *options_.budget; }

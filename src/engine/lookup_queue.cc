@@ -38,7 +38,10 @@ Time ShedAt(const PendingLookup& lookup) {
 }  // namespace
 
 LookupQueue::LookupQueue(size_t threads, std::shared_ptr<SharedBudget> budget)
-    : budget_(std::move(budget)), thread_bytes_(threads), limit_(kMostThreadBytes * threads) {}
+    : budget_(std::move(budget)),
+      thread_bytes_(threads),
+      burdens_(threads),
+      limit_(kMostThreadBytes * threads) {}
 
 LookupQueue::~LookupQueue() {
   budget_->Leave(this);
@@ -48,6 +51,7 @@ LookupQueue::~LookupQueue() {
 void LookupQueue::Add(PendingLookup lookup, size_t row_bytes) {
   lookup.admitted_bytes = std::min(
       kMostLookupBytes, kBytesPerLookup + std::max(row_bytes, lookup.request.ids.size() * kLeastRowBytes));
+  lookup.waived_bytes = 0;
   patience_ += PatienceOf(lookup);
   leave_by_ = std::min(leave_by_, lookup.arrived + ((lookup.deadline - lookup.arrived) / kDeadlinePerCycle));
   shed_at_ = std::min(shed_at_, ShedAt(lookup));
@@ -58,13 +62,18 @@ void LookupQueue::Add(PendingLookup lookup, size_t row_bytes) {
 }
 
 void LookupQueue::Release(size_t thread, size_t bytes, size_t late_bytes) {
-  thread_bytes_[thread] -= bytes;
+  thread_bytes_[thread] -= bytes + std::exchange(burdens_[thread], 0);
   bytes_in_flight_ -= bytes;
   budget_->Release(bytes);
   limit_ += (bytes - late_bytes) / kBytesPerGrowth;
   limit_ -= std::min(limit_, late_bytes / kBytesPerShrink);
   limit_ =
       std::clamp(limit_, kLeastThreadBytes * thread_bytes_.size(), kMostThreadBytes * thread_bytes_.size());
+}
+
+void LookupQueue::Burden(size_t thread, size_t bytes) {
+  burdens_[thread] += bytes;
+  thread_bytes_[thread] += bytes;
 }
 
 LookupQueue::Decisions LookupQueue::Decide(Time now, std::optional<size_t> own_thread) {

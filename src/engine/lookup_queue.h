@@ -21,7 +21,7 @@ namespace sheaf {
 //    batch fills as many times faster as there are threads.
 // 2. It goes to the least loaded thread, if that is under the limit on bytes in flight. The limit shrinks
 //    with each lookup that uses nearly all its time, and grows with each that does not. One that only waits
-//    for silent servers leaves it early (PendingBatch::StepAside).
+//    for silent servers leaves it early (PendingBatch::StepAside), but its callback is load again.
 // 3. At the limit, callers take turns by bytes, and a lookup that has waited a third of its time is refused.
 // 4. Queues that share a budget take turns at it.
 class LookupQueue {
@@ -47,6 +47,7 @@ class LookupQueue {
   void Add(PendingLookup lookup, size_t row_bytes);
   // See BatchRunner::Host.
   void Release(size_t thread, size_t bytes, size_t late_bytes);
+  void Burden(size_t thread, size_t bytes);
   // Some lookup has been cancelled.
   void ReviewAll() { shed_at_ = Time(); }
   // After any of the above, and at decide_again_at. `own_thread` needs no waking, so it wins while it is
@@ -77,7 +78,8 @@ class LookupQueue {
   Time shed_at_ = kNever;                              // likewise
   Time last_departure_;
   size_t last_batch_size_ = 0;
-  std::vector<size_t> thread_bytes_;  // in flight
+  std::vector<size_t> thread_bytes_;  // in flight, with the burden
+  std::vector<size_t> burdens_;
   size_t bytes_in_flight_ = 0;
   size_t limit_;  // for all threads
 };

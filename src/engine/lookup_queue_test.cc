@@ -78,6 +78,15 @@ TEST_F(LookupQueueTest, PatientLookupsWaitLongerOnlyWhileBatchesGatherSeveral) {
   EXPECT_EQ(Offer().decide_again_at, now_ + 500us);
 }
 
+TEST_F(LookupQueueTest, AThreadIsPassedOverUntilItsBurdenEnds) {
+  queue_->Burden(0, 1);
+  const LookupQueue::Dispatch first = Offer().dispatches.at(0);
+  EXPECT_EQ(first.thread, 1);
+  Finish(first);
+  queue_->Release(0, 0, 0);
+  EXPECT_EQ(Offer().dispatches.at(0).thread, 0);
+}
+
 TEST_F(LookupQueueTest, AQuietCallerPassesOneThatFloods) {
   std::vector<LookupQueue::Dispatch> running;
   for (int i = 0; i < 1000; ++i) std::ranges::move(Offer(1s, 1).dispatches, std::back_inserter(running));

@@ -138,7 +138,7 @@ size_t PendingBatch::StepAside(SharedBudget& budget, Time now) {
     aside_.reset();
     return 0;
   }
-  for (Entry& entry : entries_) entry.lookup.admitted_bytes = 0;
+  for (Entry& entry : entries_) entry.lookup.Waive();
   return admitted;
 }
 

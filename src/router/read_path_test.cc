@@ -834,15 +834,21 @@ TEST(Routers, AClientOutlivesAllButOne) {
   }
 }
 
-TEST(Routers, AClientPassesOverAThreadThatIsHeldUp) {
+// A callback holds up one of two threads. Its lookup first waits for its version, if that is 2.
+void ExpectTheOtherThreadToServe(uint64_t min_version) {
   FakeCluster cluster;
   const std::unique_ptr<Client> client = cluster.Connect({.threads = 2});
-  const Query held{{"a", std::vector<uint64_t>(2000, 2)}};
+  Query held{{"a", std::vector<uint64_t>(2000, 2)}};
+  held.min_version = min_version;
   std::promise<void> entered, release;
   client->LookupAsync(held.request(), [&, released = release.get_future().share()](const Answer&) {
     entered.set_value();
     released.wait();
   });
+  if (min_version == 2) {
+    ASSERT_TRUE(client->Metrics().ok());  // It waits for each thread.
+    cluster.Publish();
+  }
   entered.get_future().wait();
   auto others = std::async(std::launch::async, [&] {
     for (int i = 0; i < 4; ++i) EXPECT_TRUE(Query({{"a", {2}}}).Ask(*client).ok());
@@ -850,6 +856,10 @@ TEST(Routers, AClientPassesOverAThreadThatIsHeldUp) {
   EXPECT_EQ(others.wait_for(30s), std::future_status::ready);
   release.set_value();
 }
+
+TEST(Routers, AClientPassesOverAThreadThatIsHeldUp) { ExpectTheOtherThreadToServe(0); }
+
+TEST(Routers, AClientPassesOverAThreadThatIsHeldUpAfterAWait) { ExpectTheOtherThreadToServe(2); }
 
 TEST(Routers, TenRoutersTakeEvenSharesOfEveryShardsReplicas) {
   FakeCluster cluster;
