@@ -76,14 +76,6 @@ void OrThrow(JNIEnv* env, jclass native, const Work& work) {
   if (error.code != SHEAF_OK) Throw(env, native, error);
 }
 
-// The whole of a direct buffer. Null gives none.
-template <class T>
-std::span<T> Borrow(JNIEnv* env, jobject buffer) {
-  if (buffer == nullptr) return {};
-  return {static_cast<T*>(env->GetDirectBufferAddress(buffer)),
-          static_cast<size_t>(env->GetDirectBufferCapacity(buffer))};
-}
-
 // Finished lookups, in the order in which the client handed them over. It never allocates.
 class Mailbox {
  public:
@@ -124,7 +116,7 @@ class Mailbox {
   bool ended_ = false;
 };
 
-// One lookup, with all that it borrows but the caller's two buffers.
+// One lookup, with all that it borrows.
 struct Call {
   static void Finish(void* context, const sheaf_outcome* outcome, const sheaf_error* error) {
     Call& call = *static_cast<Call*>(context);
@@ -133,10 +125,7 @@ struct Call {
     call.mailbox != nullptr ? call.mailbox->Post(call.letter) : call.finished.Fire();
   }
 
-  void Send(sheaf_client* client) {
-    if (mailbox == nullptr) return sheaf_lookup_async(client, &request, &output, Finish, this);
-    LookupStaged(client, request, output, staged, Finish, this);
-  }
+  void Send(sheaf_client* client) { LookupStaged(client, request, output, staged, Finish, this); }
 
   std::unique_ptr<sheaf_canceller, decltype(&sheaf_canceller_free)> canceller{sheaf_canceller_new(),
                                                                               sheaf_canceller_free};
@@ -235,7 +224,7 @@ JNIEXPORT jlong Java_sheaf_Native_start(JNIEnv* env, jclass native, jlong client
                                         jintArray lengths, jlongArray ids, jintArray pools,
                                         jintArray bag_lengths, jfloatArray weights, jlong deadline_us,
                                         jlong min_version, jboolean allow_partial, jboolean timing,
-                                        jobject rows, jobject vectors, jlong mailbox, jlong ticket) {
+                                        jint row_room, jint vector_room, jlong mailbox, jlong ticket) {
   Call* started = nullptr;
   OrThrow(env, native, [&](sheaf_error*) {
     auto call = std::make_unique<Call>();
@@ -269,17 +258,13 @@ JNIEXPORT jlong Java_sheaf_Native_start(JNIEnv* env, jclass native, jlong client
                      .min_version = static_cast<uint64_t>(min_version),
                      .allow_partial = allow_partial != JNI_FALSE,
                      .canceller = call->canceller.get()};
-    const std::span floats = Borrow<float>(env, vectors);
     call->pooling = {.features = features.data(),
                      .bag_count = call->bag_lengths.size(),
                      .lengths = call->bag_lengths.data(),
                      .weights = call->weights.empty() ? nullptr : call->weights.data(),
-                     .vectors = floats.data(),
-                     .capacity = floats.size(),
+                     .capacity = static_cast<size_t>(vector_room),
                      .bag_statuses = call->statuses.data() + call->ids.size()};
-    const std::span bytes = Borrow<std::byte>(env, rows);
-    call->output = {.rows = bytes.data(),
-                    .rows_capacity = bytes.size(),
+    call->output = {.rows_capacity = static_cast<size_t>(row_room),
                     .statuses = call->statuses.data(),
                     .shapes = call->shapes.data(),
                     .pooling = features.empty() ? nullptr : &call->pooling,
@@ -307,10 +292,10 @@ JNIEXPORT void Java_sheaf_Native_cancel(JNIEnv*, jclass, jlong call) {
   sheaf_cancel(FromHandle<Call>(call)->canceller.get());
 }
 
-JNIEXPORT void Java_sheaf_Native_write(JNIEnv*, jclass, jlong handle) {
-  const Call& call = *FromHandle<Call>(handle);
-  std::ranges::copy(call.staged.rows.span(), static_cast<std::byte*>(call.output.rows));
-  std::ranges::copy(call.staged.vectors.span(), reinterpret_cast<std::byte*>(call.pooling.vectors));
+JNIEXPORT jobject Java_sheaf_Native_staged(JNIEnv* env, jclass, jlong handle, jboolean vectors) {
+  StagedOutput& staged = FromHandle<Call>(handle)->staged;
+  const std::span bytes = (vectors != JNI_FALSE ? staged.vectors : staged.rows).span();
+  return bytes.empty() ? nullptr : env->NewDirectByteBuffer(bytes.data(), std::ssize(bytes));
 }
 
 JNIEXPORT void Java_sheaf_Native_free(JNIEnv*, jclass, jlong call) { delete FromHandle<Call>(call); }
@@ -355,13 +340,14 @@ JNIEXPORT jboolean Java_sheaf_Native_isAligned(JNIEnv* env, jclass, jobject floa
 }
 
 JNIEXPORT void Java_sheaf_Native_dequantize(JNIEnv* env, jclass native, jint dim, jint type, jint row_bytes,
-                                            jobject rows, jobject values) {
+                                            jbyteArray rows, jfloatArray values) {
   OrThrow(env, native, [&](sheaf_error* error) {
     const sheaf_shape shape{static_cast<uint32_t>(dim), static_cast<sheaf_element_type>(type),
                             static_cast<uint32_t>(row_bytes)};
-    const std::span from = Borrow<std::byte>(env, rows);
-    const std::span to = Borrow<float>(env, values);
+    const std::vector<char> from = Read<char>(env, rows);
+    std::vector<float> to(env->GetArrayLength(values));
     sheaf_dequantize(&shape, from.data(), from.size(), to.data(), to.size(), error);
+    env->SetFloatArrayRegion(values, 0, static_cast<jsize>(to.size()), to.data());
   });
 }
 

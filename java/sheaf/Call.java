@@ -1,12 +1,13 @@
 package sheaf;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.FloatBuffer;
 import java.nio.IntBuffer;
 import java.nio.LongBuffer;
 import java.util.Arrays;
 
-/** One lookup. It keeps the caller's buffers alive while the library may write them. */
+/** One lookup. The library keeps its answer until {@link #write} copies that to the caller's buffers. */
 final class Call {
   private static final int INTERRUPT_POLL_MS = 50;
   private static final int UNPOOLED = 2; // SHEAF_POOL_NONE
@@ -66,7 +67,8 @@ final class Call {
       lengths[i] = feature.ids().length;
     }
     handle = Native.start(client, tables.array(), lengths, ids.array(), pools, bags.array(), weights,
-        request.deadlineUs, request.minVersion, request.allowPartial, timed, rows, vectors, mailbox, ticket);
+        request.deadlineUs, request.minVersion, request.allowPartial, timed,
+        rows != null ? rows.capacity() : 0, vectors != null ? vectors.capacity() : 0, mailbox, ticket);
     started = inFlight = true;
     return this;
   }
@@ -78,7 +80,7 @@ final class Call {
     return this;
   }
 
-  /** For a call with no mailbox, whose buffers the library writes. */
+  /** For a call with no mailbox. */
   Result await() {
     while (!Native.await(handle, INTERRUPT_POLL_MS)) {
       if (Thread.currentThread().isInterrupted()) {
@@ -87,7 +89,9 @@ final class Call {
     }
     noteEnd();
     try {
-      return result();
+      Result result = result();
+      write();
+      return result;
     } finally {
       freeIfEnded();
     }
@@ -117,9 +121,17 @@ final class Call {
     return new Result(handle, features, statusCount, timed, rows, vectors);
   }
 
-  /** Fills the buffers of a call with a mailbox, which has a result. */
+  /** Fills the buffers of a call that has a result. */
   synchronized void write() {
-    Native.write(handle);
+    ByteBuffer bytes = Native.staged(handle, false);
+    ByteBuffer pooled = Native.staged(handle, true);
+    FloatBuffer floats = pooled != null ? pooled.order(ByteOrder.nativeOrder()).asFloatBuffer() : null;
+    if (bytes != null) {
+      rows.put(0, bytes, 0, bytes.capacity());
+    }
+    if (floats != null) {
+      vectors.put(0, floats, 0, floats.capacity());
+    }
   }
 
   synchronized boolean freeIfEnded() {

@@ -14,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** The border with native.cc, which trusts its arguments: text and buffers must come from the checks here. */
+/**
+ * The border with native.cc, which trusts its arguments: text must come from the check here. It never touches
+ * a caller's buffer, whose Arena may be closed at any moment. Only Java's own copies are safe from that.
+ */
 final class Native {
   static {
     try (InputStream library = Native.class.getResourceAsStream("/libsheaf_jni.so")) {
@@ -100,13 +103,14 @@ final class Native {
   static native byte[] metadata(long client, byte[] key, long[] numbers);
 
   /**
-   * Copies the arrays, and borrows the buffers until the call is freed. {@code pools} has each feature's bag
-   * count and mode, or is empty. Unless {@code mailbox} is 0, it gets the ticket at the end, and only {@link
-   * #write} touches the buffers.
+   * Copies the arrays. {@code pools} has each feature's bag count and mode, or is empty. The answer must fit
+   * in
+   * {@code rowRoom} bytes and {@code vectorRoom} floats. Unless {@code mailbox} is 0, it gets the ticket at
+   * the end.
    */
   static native long start(long client, byte[] tables, int[] lengths, long[] ids, int[] pools,
       int[] bagLengths, float[] weights, long deadlineUs, long minVersion, boolean allowPartial,
-      boolean timing, ByteBuffer rows, FloatBuffer vectors, long mailbox, long ticket);
+      boolean timing, int rowRoom, int vectorRoom, long mailbox, long ticket);
 
   static native void repeat(long client, long call);
 
@@ -120,7 +124,8 @@ final class Native {
    */
   static native byte[] read(long call, long[] numbers, int[] shapes, byte[] statuses);
 
-  static native void write(long call);
+  /** The rows or the vectors of a call that has a result, until it is freed or repeated. Null if empty. */
+  static native ByteBuffer staged(long call, boolean vectors);
 
   /** Once it has ended, and its ticket has been taken. Accepts 0. */
   static native void free(long call);
@@ -132,7 +137,7 @@ final class Native {
   /** Waits for the next ticket. At the end it frees the mailbox, and returns 0. */
   static native long take(long mailbox);
 
-  static native void dequantize(int dim, int type, int rowBytes, ByteBuffer rows, FloatBuffer values);
+  static native void dequantize(int dim, int type, int rowBytes, byte[] rows, float[] values);
 
   private static native boolean isAligned(FloatBuffer floats);
 }

@@ -29,6 +29,7 @@ public final class Result {
   /** Where a feature's part of each output begins. */
   private record Start(int id, int bag, int rowByte, int vectorFloat) {}
 
+  private static final int PIECE_BYTES = 16 << 10; // dequantised at a time
   private static final Status[] STATUSES = Status.values();
   private static final ByteBuffer NO_ROWS = ByteBuffer.allocateDirect(0);
 
@@ -119,8 +120,22 @@ public final class Result {
    */
   public void dequantize(int feature, FloatBuffer values) {
     Shape shape = shape(feature);
-    Native.dequantize(shape.dim(), shape.type().ordinal(), shape.rowBytes(), Native.writable(rows(feature)),
-        Native.writable(values));
+    ByteBuffer from = rows(feature);
+    FloatBuffer to = Native.writable(values);
+    long needed = (long) from.remaining() / shape.rowBytes() * shape.dim();
+    int room = to != null ? to.remaining() : 0;
+    if (needed > room) {
+      throw new SheafException(SheafException.Code.INVALID_ARGUMENT,
+          "the rows need " + needed + " floats, but there is room for " + room);
+    }
+    while (from.hasRemaining()) {
+      int count = Math.min(from.remaining(), PIECE_BYTES + shape.rowBytes()) / shape.rowBytes();
+      byte[] piece = new byte[count * shape.rowBytes()];
+      float[] floats = new float[count * shape.dim()];
+      from.get(piece);
+      Native.dequantize(shape.dim(), shape.type().ordinal(), shape.rowBytes(), piece, floats);
+      to.put(floats);
+    }
   }
 
   private Duration micros(int index) {

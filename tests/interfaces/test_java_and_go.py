@@ -68,7 +68,8 @@ def test_java_refuses_a_buffer_whose_memory_was_freed(environment: dict[str, str
     flags = [f"-XX:ErrorFile={tmp_path}/crash.log", "--add-modules=jdk.incubator.foreign"]
     source = ROOT / "java/ClosedArenaTest.java"
     output = run("java", *flags, "-cp", BUILD / "java/sheaf.jar", source, env=environment)
-    assert output.split()[-5:] == ["7.0", *4 * ["refused"]], output
+    expected = ["7.0", *7 * ["refused"], "7.0", "refused", "7.0", "refused"]
+    assert output.split()[-len(expected) :] == expected, output
 
 
 def test_go(environment: dict[str, str]) -> None:
