@@ -5,7 +5,9 @@
 **Fixed.** Plain connections were charged as if they had TLS, so the refusal came at a third of the memory. After a restart the models got their room by name, and the oldest lost it: they now go by age.
 By reading, a list of models left the unserved one out with no mark. It is now marked.
 
-**Still open.** Such a router meets no lease's terms, so every publish waits 15 s for it, and after a restart it is unready. To call it ready would let a rollout onto smaller routers take a model from all of them.
-To give it a lease, its state must say which models it leaves out, and an engine that starts late must not inherit the lease. That was not built.
+**Publishes waited.** Such a router reported no version at all, so it met no lease's terms, and every publish waited 15 s for it. It now reports the models that it serves.
+A publish of the other model can then return before that has an engine. So an engine uses the router's lease only once it has caught up with the view in which it started, and until then the nodes confirm its lookups.
 
-**Test.** `SmallRouterTest`, with `KnownGapAnUnservedModelHoldsUpTheOthersPublishes`.
+**Kept.** After a restart the router is unready. To call it ready would let a rollout onto smaller routers take a model from all of them.
+
+**Tests.** `SmallRouterTest`, and `ALeaseSpeaksForALateEngineOnlyOnceItHasCaughtUp`.

@@ -174,6 +174,35 @@ TEST_F(DirectoryTest, ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds) {
   }
 }
 
+// The router may have told the leader of version 5 while the model had no engine.
+TEST_F(DirectoryTest, ALeaseSpeaksForALateEngineOnlyOnceItHasCaughtUp) {
+  View listing = ViewOf("default", 0, 5, 5);
+  listing.models["late"] = 1;
+  node_.SetView(listing);
+  node_.SetNamedView(ViewOf("late", 1, 2, 2));
+  const auto models = *ServedModels::Start({.cluster = {.seeds = {node_.address()}}, .router_name = "router"},
+                                           Security::Insecure({.role = Role::kRouter}));
+  Lease lease;
+  lease.OnTerms(Now() + 1h, {});
+  lease.Update({}, 0, Now());
+  const auto comes_to = [&](const auto& holds) {
+    bool held = false;
+    for (const Time give_up = Now() + 20s; !held && Now() < give_up; std::this_thread::sleep_for(5ms)) {
+      models->Follow();
+      models->With(1, [&](ServedModel& model) { held = holds(model, Now()); });
+    }
+    return held;
+  };
+  EXPECT_TRUE(comes_to([&](ServedModel& model, Time now) {
+    EXPECT_FALSE(model.Vouches(lease, now));
+    return model.engine.directory().view() && model.engine.currency().Vouches(lease, now);
+  }));
+  models->Follow();
+  models->With(1, [&](ServedModel& model) { EXPECT_FALSE(model.Vouches(lease, Now())); });
+  node_.SetNamedView(ViewOf("late", 1, 5, 5));
+  EXPECT_TRUE(comes_to([&](ServedModel& model, Time now) { return model.Vouches(lease, now); }));
+}
+
 // A slow machine only raises the bound.
 TEST_F(DirectoryTest, ANewReaderWhoseSourcesAreAllSlowAsksOneMoreASecond) {
   EventLoop servers("servers");

@@ -153,7 +153,9 @@ std::vector<std::shared_ptr<const View>> Router::Views() {
 
 void Router::List(Time wanted_by, OnListed done) {
   const Time now = Now();
-  if (engine_.currency().Vouches(lease_, now)) return done(Views(), /*in_doubt=*/false);
+  bool vouches = engine_.currency().Vouches(lease_, now) && ServesEveryModel();
+  models_->ForEach([&](const ServedModel& model) { vouches = vouches && model.has_caught_up; });
+  if (vouches) return done(Views(), /*in_doubt=*/false);
   loop_.Post(std::bind_front(&Router::ListOnceConfirmed, this, now,
                              std::min(wanted_by, now + kLongestWaitForModel), std::move(done)));
 }
@@ -195,7 +197,7 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   const ShardCallHeader& header = call.header;
   if (const Status allowed = responder.models().Check(model.name); !allowed.ok())
     return responder.Fail(allowed);
-  const bool vouches = model.engine.currency().Vouches(lease_, Now());
+  const bool vouches = model.Vouches(lease_, Now());
   model.clients.Note(header, responder.connection_id());
   if (call.IsSuperseded(model.news.required()))
     return responder.Send(model.news.SendBack(call, model.news.newest()));
@@ -273,8 +275,7 @@ bool Router::MayHaveMissed(uint64_t version) const {
 void Router::Dispatch(NamedLookup named) {
   const auto submit = [&](ServedModel& model) {
     model.reads.Note();
-    Submit(model, model.engine.currency().Vouches(lease_, Now()), std::move(named.lookup),
-           std::move(named.done));
+    Submit(model, model.Vouches(lease_, Now()), std::move(named.lookup), std::move(named.done));
   };
   if (models_->With(named.model, submit)) return;
   Directory& directory = engine_.directory();

@@ -37,6 +37,7 @@ ServedModel::ServedModel(std::unique_ptr<Engine> started, std::unique_ptr<EventL
       engine(*started),
       owned_engine(std::move(started)),
       hot_lists(engine, std::move(hot_list_loop)),
+      has_caught_up(serial == kDefaultModel),
       ids_counted(asked_ids.value()),
       cache_share(serial == kDefaultModel ? 1 : 0) {
   engine.cache_upkeep().SetShare(cache_share);
@@ -73,7 +74,7 @@ Result<std::unique_ptr<ServedModel>> ServedModels::StartNamed(const std::string&
   return ServedModel::Start(options, security_, serial);
 }
 
-bool ServedModels::Match(const View& view) {
+void ServedModels::Match(const View& view) {
   // A cluster that was made anew uses the same serials.
   const bool is_same_cluster = std::exchange(cluster_, view.cluster) == view.cluster;
   if (!is_same_cluster) matched_through_ = 0;
@@ -118,6 +119,7 @@ bool ServedModels::Match(const View& view) {
     }
     LogInfo("serving the model ", name);
     (*model)->absent_through = matched_through_;
+    (*model)->owed = {.version = view.published, .revision = view.revision};
     (*model)->hot_lists.Limit(EngineRoom::ListedIds(named_.size() + 2));
     const std::lock_guard lock(mutex_);
     named_.push_back(*std::move(model));
@@ -129,25 +131,24 @@ bool ServedModels::Match(const View& view) {
         !default_->engine.currency().IsCutOff(Now()))
       directory.FetchFrom(view.nodes[random_.Below(view.nodes.size())].address);
   }
-  if (named_.size() != view.models.size()) return false;
-  matched_through_ = std::max(view.published, view.mark());
-  return true;
+  if (named_.size() == view.models.size()) matched_through_ = std::max(view.published, view.mark());
 }
 
 RouterState ServedModels::Follow() {
   constexpr uint64_t kAny = std::numeric_limits<uint64_t>::max();
   const std::shared_ptr<const View> listing = default_->engine.directory().view();
-  RouterState state{.version = listing && Match(*listing) ? kAny : 0,
-                    .filled = kAny,
-                    .revision = listing ? listing->revision : Revision()};
+  if (listing) Match(*listing);
+  RouterState state{
+      .version = listing ? kAny : 0, .filled = kAny, .revision = listing ? listing->revision : Revision()};
   ForEach([&](ServedModel& model) {
     const std::shared_ptr<const View> view = model.engine.directory().view();
     model.news.Update(model.engine.prepared_version(), model.engine.directory().cut_overs(), Now());
     model.clients.Update(Now());
     const uint64_t oldest_served = std::min(model.news.required(), model.engine.warm_version());
-    state.version =
-        std::min(state.version, view ? std::max(view->ReadyThrough(oldest_served), model.absent_through)
-                                     : model.absent_through);
+    const uint64_t ready = view ? view->ReadyThrough(oldest_served) : 0;
+    if (view && ready >= model.owed.version && view->revision >= model.owed.revision)
+      model.has_caught_up = true;
+    state.version = std::min(state.version, std::max(ready, model.absent_through));
     if (view) state.revision = std::min(state.revision, view->revision);
     if (const uint64_t filled = model.engine.cache_upkeep().filled_version(); view && filled != 0)
       state.filled = std::min(state.filled, view->ReadyThrough(filled));

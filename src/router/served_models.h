@@ -26,6 +26,11 @@ struct ServedModel {
   ServedModel(std::unique_ptr<Engine> started, std::unique_ptr<EventLoop> hot_list_loop,
               std::string model_name, uint32_t model_serial);
 
+  // Whether the router's lease speaks for this model.
+  bool Vouches(const Lease& lease, Time now) const {
+    return has_caught_up && engine.currency().Vouches(lease, now);
+  }
+
   const std::string name;
   const uint32_t serial;
   Counter& asked_ids;
@@ -35,10 +40,12 @@ struct ServedModel {
   Engine& engine;
   const std::unique_ptr<Engine> owned_engine;
   HotListService hot_lists;
+  std::atomic<bool> has_caught_up;  // with `owed`
 
   // For the router's loop.
   std::pair<std::shared_ptr<const View>, std::optional<EncodedView>> encoded_view;
   uint64_t absent_through = 0;  // a number by which it did not exist
+  RouterState owed;             // the most that the router can have reported without it
   uint64_t ids_counted = 0;
   double recent_ids = 0;
   double cache_share = 0;
@@ -73,7 +80,8 @@ class ServedModels {
 
   // The rest is for one thread.
   //
-  // Starts and ends engines as models come and go, and brings the news up to date. Call it often.
+  // Starts and ends engines as models come and go, and brings the news up to date. Call it often. The state
+  // leaves out a model that cannot have an engine, since no publish should wait for that.
   RouterState Follow();
   // Divides a configured `cache_bytes` among the models by their traffic, and keeps their caches and hot
   // lists within the memory limit. Call it every second.
@@ -97,8 +105,8 @@ class ServedModels {
   Result<std::unique_ptr<ServedModel>> StartNamed(const std::string& name, uint32_t serial);
   void ShareListMemory();
   void ShareCacheMemory();
-  // Whether each model in the view has its engine.
-  bool Match(const View& view);
+  // Gives each model in the view its engine, as far as there is room.
+  void Match(const View& view);
 
   const EngineOptions options_;
   const Security security_;

@@ -1,6 +1,5 @@
 #include "router/served_models.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -10,6 +9,12 @@
 
 namespace sheaf {
 namespace {
+
+bool IsListMarked(Router& router) {
+  const auto told = std::make_shared<std::promise<bool>>();
+  router.List(kNever, [told](const auto& /*views*/, bool in_doubt) { told->set_value(in_doubt); });
+  return told->get_future().get();
+}
 
 // The process counts for 6 MiB of 24, an engine of eight threads for 2.7, and one of one thread for 1.4.
 class SmallRouterTest : public testing::Test {
@@ -51,16 +56,34 @@ TEST_F(SmallRouterTest, AListThatLacksAnUnservedModelIsMarked) {
   const TestMemoryLimit limit(1);
   const std::unique_ptr<Router> router = *Router::Start(options_, security_);
   ASSERT_TRUE(router->WaitUntilConnected(60s).ok());
-  const auto told = std::make_shared<std::promise<bool>>();
-  router->List(kNever, [told](const auto& /*views*/, bool in_doubt) { told->set_value(in_doubt); });
-  EXPECT_TRUE(told->get_future().get());
+  EXPECT_TRUE(IsListMarked(*router));
 }
 
-TEST_F(SmallRouterTest, KnownGapAnUnservedModelHoldsUpTheOthersPublishes) {
+TEST_F(SmallRouterTest, ItIsMarkedUnderALeaseToo) {
+  EventLoop loop("fake-leader");
+  const Security controller = Security::Insecure({.role = Role::kController});
+  Server leader(loop, controller);
+  std::atomic<int> beats = 0;
+  leader.Handle(kRouterHeartbeat, kAnyRight, [&](const Bytes&, const Responder& responder) {
+    responder.Reply(RouterHeartbeatReply{.lease = LeaseTerms()});
+    ++beats;
+  });
+  ASSERT_TRUE(leader.Listen("127.0.0.1:0").ok());
+  const TestMemoryLimit limit(1);
+  const std::unique_ptr<Router> router = *Router::Start(options_, security_);
+  ASSERT_TRUE(router->WaitUntilConnected(60s).ok());
+  router->Announce({.name = "router"}, {leader.address()});
+  for (const Time give_up = Now() + 60s; beats < 2; std::this_thread::sleep_for(5ms))
+    ASSERT_LT(Now(), give_up);
+  EXPECT_TRUE(IsListMarked(*router));
+}
+
+TEST_F(SmallRouterTest, AnUnservedModelHoldsUpNoPublish) {
   const std::unique_ptr<ServedModels> models = StartModels();
   const TestMemoryLimit limit(1);
-  const uint64_t ready_through = models->Follow().version;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(ready_through, 0), "ready_through");
+  for (const Time give_up = Now() + 20s; models->Follow().version != 1; std::this_thread::sleep_for(5ms))
+    ASSERT_LT(Now(), give_up);
+  EXPECT_FALSE(models->With(1, [](ServedModel&) {}));
 }
 
 TEST(EngineRoom, CachesGiveWayToEnginesAndConnections) {
