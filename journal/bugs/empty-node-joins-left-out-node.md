@@ -1,12 +1,12 @@
 # During a stamped restore, an empty node joined one that was left out
 
-**Still open. Found by** the simulation, in seeds 5001385 and 5001483 at `fd3aecbd`. The restore ended, but the leader refused a node that had started with no cluster, for having the earlier cluster's disk.
+**Found by** the simulation, in seeds 5001385 and 5001483 at `fd3aecbd`. The restore ended, but the leader refused a node that had started with no cluster, for having the earlier cluster's disk.
 
-**Cause,** by reading the traces. Once a leader has a stamped snapshot, it hands out no catalog until the restore has ended. So a node that starts then [never hears which cluster is awaited](emptied-node-joins-rehearsal.md),
-and takes the catalog of a node that was left out and still runs. The traces do not show whether that was a seed's answer or a call. The second has been possible again, with silent seeds, since [this fix](empty-node-with-dead-seeds-stays-empty.md).
+**Cause.** Once a leader has a stamped snapshot, it hands out no catalog until the restore has ended. So a node that started then [never heard which cluster is awaited](emptied-node-joins-rehearsal.md),
+and took the catalog of a node that was left out and still ran.
 
-**Tried.** Nothing yet. The leader's reply could name the awaited founding.
+**Fix.** Every reply to a heartbeat names the awaited founding, and the node joins no other until a leader says otherwise.
 
-**Way round.** Stop every node before a restore, as its first step says, or empty the refused node's disk again.
+**Cost.** One field is appended to `HeartbeatReply`. An empty node that reaches no leader still joins its seeds' cluster, since it must catch up with no controller.
 
-**Test.** `EmptyNodeTest.KnownGapNorOnceThatLeaderHasASnapshot…`.
+**Tests.** `EmptyNodeTest.NorOnceThatLeaderHasASnapshot…`, `Restore.AnEmptyNodeHearsWhichClusterIsAwaitedUntilItEnds`, and both seeds in `Simulation.SeedsThatOnceFailedPass`.

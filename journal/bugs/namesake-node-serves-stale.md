@@ -17,4 +17,4 @@ A new place is recorded only once the old one's lease has ended, since the listi
 
 **Tests.** `NamesakeTest.*`, `LeaseTermsTest.APublishAwaitsANamesake…`, `RemovalTest.ItOutwaitsTheLeasesOfAProcessThatHadANodesName` and `AlsoThoseThatPeersGaveIt`, `NodeLeaseTest.AWitnessTellsTheLeaderWhichProcessItVouchesFor`.
 
-**Left.** By reading, a witness that restarts forgets to which place it gave a lease. For the next 3 s, that covers silent nodes but no namesake. This was not run.
+**Later,** a [witness that had restarted](restarted-witness-forgets-namesake.md) was found to hide such a lease.

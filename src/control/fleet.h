@@ -28,7 +28,9 @@ inline constexpr Duration kRouterSilence = 3s;
 struct Lessees {
   std::set<std::string_view> names;
 
-  bool Has(std::string_view name) const { return names.contains(name) || names.contains(kAnyNode); }
+  // Whether a peer has restarted and forgotten them. They may then include any node's namesake.
+  bool AreUnknown() const { return names.contains(kAnyNode); }
+  bool Has(std::string_view name) const { return names.contains(name) || AreUnknown(); }
   // Whether one has the node's name, and another place.
   bool HasNamesakeOf(const NodeDescription& node) const;
 };

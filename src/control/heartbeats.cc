@@ -36,7 +36,8 @@ Status Heartbeats::OnHeartbeat(Heartbeat heartbeat, const Leader::Reply& reply) 
   }
   SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
   const Fleet::Node& node = term_.fleet.nodes().at(name);
-  const HeartbeatReply nothing_new{.session = node.session, .held_ms = 0};
+  const HeartbeatReply nothing_new{
+      .session = node.session, .held_ms = 0, .awaited_founding = proof_.AwaitedFounding()};
   if (believed || !node.report) {
     if (const auto earlier = heartbeats_.extract(name)) Release(earlier.mapped(), nothing_new);
   }
@@ -120,6 +121,7 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
   }
   term_.fleet.OnAnswered(name);
   answer.controllers = ControllerAddresses();
+  answer.awaited_founding = proof_.AwaitedFounding();
   Release(held, std::move(answer));
   return true;
 }

@@ -134,6 +134,15 @@ TEST_F(LeaseTermsTest, APublishAwaitsANamesakeThatThePeersVouchForButNoRestartIn
   EXPECT_THAT(Commit(draft), IsVersion(3));
 }
 
+TEST_F(LeaseTermsTest, ItOutwaitsTheLeasesThatAWitnessHasForgottenButNotOneThatKeepsRestarting) {
+  router_version.reset();
+  Run(10s);
+  nodes["s0r1"].leased = {{kAnyNode, 0}};
+  const Time began = now;
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  EXPECT_THAT(now - began, testing::AllOf(testing::Ge(kPeerLease), testing::Lt(kPeerLease + kHeartbeatHold)));
+}
+
 TEST_F(LeaseTermsTest, AWitnessThatRestartsElsewhereGivesNoProofBesideASilentOne) {
   nodes["s0r1"].running = nodes["s0r2"].running = false;
   Run(10s);
@@ -470,6 +479,12 @@ TEST_P(RemovalTest, AlsoThoseThatPeersGaveIt) {
   nodes["s0r1"].leased = {{"s0r0", 1}, {PlaceOf(former), 1}};
   Run(10s);
   EXPECT_GT(TimeToRemove(), kPeerLease);
+}
+
+TEST_P(RemovalTest, AndThoseThatARestartedWitnessHasForgotten) {
+  nodes["s0r1"].leased = {{kAnyNode, 0}};
+  Run(10s);
+  EXPECT_THAT(TimeToRemove(), testing::AllOf(testing::Gt(kPeerLease), testing::Lt(kPeerLease + 500ms)));
 }
 
 TEST_P(RemovalTest, ItOutwaitsTheLeaseThatAnOldLeaderMayStillGive) {

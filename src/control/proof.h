@@ -64,6 +64,8 @@ class Proof {
   bool Vouches() const { return term_.saved || (newest_ && newest_->stamp.cluster == own_cluster_); }
   // The founding of the cluster, once no node's word can change it.
   Uid SettledFounding() const;
+  // That of a restore which has yet to end.
+  Uid AwaitedFounding() const { return in_etcd_ ? in_etcd_->awaited_founding : Uid(); }
 
   // Begins to save term.catalog, unless it is as saved. Only while held() and not saving(). Returns false,
   // for the moment, if it founds the cluster and the first witnesses are not ready.
@@ -115,7 +117,6 @@ class Proof {
   bool IsOfCopy(const Catalog& offered) const;
   bool IsEtcdBehind() const;
   bool HasNews(const CatalogStamp& known) const;
-  Uid AwaitedFounding() const { return in_etcd_ ? in_etcd_->awaited_founding : Uid(); }
   bool Descends(const Uid& heir, const Uid& ancestor) const;
   bool IsOnlyTried() const;
   bool Outranks(const CatalogStamp& other) const;

@@ -84,7 +84,7 @@ class Publication {
   Result<DraftStatus> DescribeEnded(const DraftRef& ref) const;
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, bool patient) const;
-  std::optional<std::string> AwaitRequirement(uint64_t number) const;
+  std::optional<std::string> AwaitRequirement(uint64_t number, Time decided) const;
   void NoteDecisions();
   void NoteCurrent();
   void NoteOverdue();

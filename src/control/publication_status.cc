@@ -154,7 +154,7 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.error = outcome.error;
   if (!fully_copied_.contains(outcome.number)) status.warning = DescribeMissingCopies(term_, outcome.number);
   if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
-  if (auto detail = AwaitRequirement(outcome.number)) {
+  if (auto detail = AwaitRequirement(outcome.number, decided)) {
     status.phase = DraftPhase::kWarming;
     status.detail = *std::move(detail);
   }
@@ -162,7 +162,7 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
 }
 
 // Until every live server requires the version, some client's next lookup could still be of an older one.
-std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const {
+std::optional<std::string> Publication::AwaitRequirement(uint64_t number, Time decided) const {
   for (const NodeInfo& router : term_.catalog.routers) {
     if (term_.fleet.RouterLags(router.name, number))
       return Cat("router ", router.name, " is filling its cache");
@@ -179,6 +179,9 @@ std::optional<std::string> Publication::AwaitRequirement(uint64_t number) const 
       return Cat("node ", name, " is moving its clients over");
     }
   }
+  // No lease on an older version begins after `decided`, however often a witness restarts.
+  if (leased.AreUnknown() && term_.now() - decided < kPeerLease)
+    return "a witness has restarted, and the leases that it gave have yet to end";
   return std::nullopt;
 }
 

@@ -40,6 +40,7 @@ std::optional<std::string> RemovalWait::AwaitedNode(const Term& term, bool has_p
   for (const auto& [name, member] : term.saved->members) {
     if (!has_outwaited_leaders && fleet.NamesakeMayHaveLease(name)) return name;
     if (fleet.IsUp(name) && leased.HasNamesakeOf(fleet.LiveReport(name)->node)) return name;
+    if (leased.AreUnknown()) return name;
     if (fleet.IsUp(name) && known_since_.contains(name)) continue;
     // Without proof, most witnesses may be giving leases that the leader does not hear of.
     if (!has_proof || leased.Has(name) ||

@@ -108,6 +108,16 @@ TEST_F(Restore, ItMakesAChildWhoseFirstSaveEndsTheDraftsAndGuardsDeltas) {
   ExpectRestored();
 }
 
+TEST_F(Restore, AnEmptyNodeHearsWhichClusterIsAwaitedUntilItEnds) {
+  const Disks disks = Snapshot();
+  const Uid founding = RestoreFrom(disks, {"s0r0"});
+  AddNode("empty");
+  Run(2s);
+  EXPECT_EQ(nodes["empty"].last_reply.awaited_founding, founding);
+  StartInTurn({"s0r1", "s0r2"});
+  EXPECT_TRUE(nodes["empty"].last_reply.awaited_founding.empty());
+}
+
 TEST_F(Restore, ItIsRefusedWhileEtcdOrARunningNodeHasACatalog) {
   EXPECT_THAT(InitRestore(), FailsWith(Code::kConflict, "already exists"));
   StopAllAndEraseEtcd();

@@ -239,9 +239,10 @@ struct HeartbeatReply {
   bool witnesses_lost = false;  // so many are absent or wiped that none can be replaced
   CutOverTimes cut_overs;
   bool was_proven = false;  // like `vouches`, but the witnesses may since have gone, so it gives no lease
+  Uid awaited_founding;     // as in Catalog, which the leader of a restore soon stops handing out
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
                catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers,
-               witnesses_lost, cut_overs, was_proven)
+               witnesses_lost, cut_overs, was_proven, awaited_founding)
 };
 
 }  // namespace sheaf

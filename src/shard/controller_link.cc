@@ -185,6 +185,7 @@ void ControllerLink::OnReply(uint64_t sequence, Time sent_at, const HeartbeatRep
   send_witnessed_ = reply.send_witnessed;
   absent_peers_ = reply.absent_peers;
   witnesses_lost_ = reply.witnesses_lost;
+  awaited_founding_ = reply.awaited_founding;
   fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;
 
   if (fruitful || (sequence == sequence_ && took >= kFruitlessInterval)) {

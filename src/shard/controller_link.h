@@ -48,6 +48,7 @@ class ControllerLink {
   uint64_t overdue() const { return overdue_; }
   const std::set<std::string>& absent_peers() const { return absent_peers_; }
   bool witnesses_lost() const { return witnesses_lost_; }
+  const Uid& awaited_founding() const { return awaited_founding_; }
   // Why the last leader would not use this node: kOtherCluster or kOtherHistory. Otherwise ok.
   const Status& refusal() const { return refusal_; }
   // The process at this address would not connect, since it is of another cluster.
@@ -102,6 +103,7 @@ class ControllerLink {
   uint64_t overdue_ = 0;
   std::set<std::string> absent_peers_;
   bool witnesses_lost_ = false;
+  Uid awaited_founding_;
   uint64_t news_sent_ = 0;  // NewsIn the last heartbeat
   bool send_catalog_ = false;
   bool send_witnessed_ = false;

@@ -14,7 +14,7 @@ constexpr Duration kSlownessRemembered = 20s;
 
 }  // namespace
 
-void DiskWatch::Tick(const Status& refusal) {
+void DiskWatch::Tick(const Status& refusal, std::set<Uid> candidates) {
   const Time now = context_.host.Now();
   const std::optional<uint64_t> oldest = disk_.OldestCall();
   if (std::exchange(oldest_call_, oldest) != oldest || !oldest) oldest_call_since_ = now;
@@ -39,14 +39,24 @@ void DiskWatch::Tick(const Status& refusal) {
                             free_bytes_ = bytes;
                           });
   }
-  if (disk_.read_only() || now - probed_at_ < interval || std::exchange(probing_, true)) return;
+  const bool is_due = now - probed_at_ >= interval ||
+                      (last_probe_.code() == Code::kIoError && candidates != probed_candidates_);
+  if (disk_.read_only() || !is_due || std::exchange(probing_, true)) return;
   probed_at_ = now;
   context_.host.Compute(
       Lane::kCatalog, [&disk = disk_] { return disk.Probe(); },
-      [this](const Status& status) {
+      [this, candidates = std::move(candidates)](const Status& status) {
         probing_ = false;
         last_probe_ = status;
+        probed_candidates_ = candidates;
       });
+}
+
+void DiskWatch::JudgeCandidate(CopyReport& held) const {
+  if (last_probe_.code() != Code::kIoError) return;
+  held = probed_candidates_.contains(held.identity)
+             ? CopyReport{held.identity, held.shard, CopyState::kFailed, last_probe_}
+             : CopyReport{held.identity, held.shard, CopyState::kWorking};
 }
 
 void DiskWatch::Describe(Heartbeat& heartbeat) const {

@@ -208,8 +208,22 @@ void NodeAgent::KeepWatchingDisk() {
   MendMemory();
   TendUnreadRecords();
   if (link_.vouched()) catalogs_.RenewSpare();
-  disk_watch_.Tick(DiskRefusal());
+  disk_watch_.Tick(DiskRefusal(), HeldCandidates());
   context_.host.After(kDeclareInterval, [this] { KeepWatchingDisk(); });
+}
+
+bool NodeAgent::IsHeldCandidate(const CopyReport& copy) const {
+  return copy.state == CopyState::kHeld && catalogs_.known().FindVersion(copy.identity) == nullptr;
+}
+
+// They matter only while the disk fails.
+std::set<Uid> NodeAgent::HeldCandidates() const {
+  std::set<Uid> candidates;
+  if (holdings_ == nullptr || disk_watch_.last_probe().ok()) return candidates;
+  for (const CopyReport& copy : holdings_->copies.Reports()) {
+    if (IsHeldCandidate(copy)) candidates.insert(copy.identity);
+  }
+  return candidates;
 }
 
 // A leader that accepts the node, or a seed that sides with it, clears a disk whose catalog has been read.
@@ -433,12 +447,8 @@ void NodeAgent::Describe(Heartbeat& heartbeat) const {
   heartbeat.copies = holdings_->copies.Reports();
   holdings_->catch_up.origins().Describe(heartbeat.copies);
   disk_watch_.Describe(heartbeat.copies);
-  // No version may be confirmed on the word of a disk that does not give back what it takes.
   for (CopyReport& copy : heartbeat.copies) {
-    if (disk_watch_.last_probe().code() == Code::kIoError && copy.state == CopyState::kHeld &&
-        catalogs_.known().FindVersion(copy.identity) == nullptr) {
-      copy = {copy.identity, copy.shard, CopyState::kFailed, disk_watch_.last_probe()};
-    }
+    if (IsHeldCandidate(copy)) disk_watch_.JudgeCandidate(copy);
   }
   if (std::string kept = holdings_->copies.DescribeKept(); !kept.empty())
     heartbeat.vitals.troubles.push_back(std::move(kept));

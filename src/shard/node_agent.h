@@ -67,6 +67,8 @@ class NodeAgent {
   void ServeWhileLoading();
   void TendUnreadRecords();
   Status DiskRefusal() const;
+  bool IsHeldCandidate(const CopyReport& copy) const;
+  std::set<Uid> HeldCandidates() const;
   NodeCopies Confirm(NodeCopies asked) const;
   void OnScrubbed(const ScrubProgress& step);
   void CheckMemoryAfterDisagreement();

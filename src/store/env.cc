@@ -24,9 +24,9 @@ Status WriteAndSync(Env& env, const std::string& name, std::string_view content)
   return file->Sync();
 }
 
-std::string StagedName(const std::string& name) { return name + ".new"; }
-
 }  // namespace
+
+std::string StagedName(const std::string& name) { return name + ".new"; }
 
 Status WriteCheckedFile(Env& env, const std::string& name, std::string_view content) {
   SHEAF_TRY(StageCheckedFile(env, name, content));

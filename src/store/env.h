@@ -106,6 +106,8 @@ Status WriteCheckedFile(Env& env, const std::string& name, std::string_view cont
 // Its two halves. Only the second can change what `name` holds.
 Status StageCheckedFile(Env& env, const std::string& name, std::string_view content);
 Status CommitCheckedFile(Env& env, const std::string& name);
+// What a process that stops between them leaves, until the next write.
+std::string StagedName(const std::string& name);
 
 // Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorrupt if it
 // is damaged, and with kInvalidArgument if a newer release wrote it.

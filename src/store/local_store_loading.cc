@@ -32,6 +32,8 @@ Status LocalStore::Recover(std::span<const CopyKey> first) {
   SHEAF_ASSIGN(const std::vector<std::string> names, env_.List());
   for (const std::string& name : names) {
     if (const auto number = ParseSegmentFileName(name)) segments_.insert(*number);
+    if (name.starts_with(kCopyListFileName) && name.ends_with(StagedName("")))
+      std::ignore = env_.Remove(name);
   }
   aside_.Recover(names);
   last_segment_number_ =

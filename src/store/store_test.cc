@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/file.h"
+#include "store/copy_list.h"
 #include "store/test_util.h"
 
 namespace sheaf::store_test {
@@ -169,6 +170,13 @@ TEST_P(DraftTest, SealsAgainOnANewerBaseWithoutASecondCopyOfItsRows) {
   node_.Drop(2);
   node_.Crash(0);
   EXPECT_TRUE(node_.ServesAll());
+}
+
+TEST(Store, RemovesAListThatTheLastProcessDidNotFinish) {
+  Node node;
+  ASSERT_OK(StageCheckedFile(node.env, kCopyListFileName, "unfinished"));
+  node.Restart();
+  EXPECT_THAT(*node.env.List(), testing::ElementsAre(kCopyListFileName));
 }
 
 TEST(Store, RefusesAPatchThatDoesNotFitItsBase) {

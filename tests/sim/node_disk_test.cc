@@ -802,6 +802,26 @@ TEST_F(NodeDiskTest, ACandidateOnADiskThatCannotReadIsNotDurable) {
   EXPECT_EQ(report_.copies[0].state, CopyState::kFailed);
 }
 
+TEST_F(NodeDiskTest, AProbeThatFailedBeforeACandidateWasSealedDoesNotFailIt) {
+  StartLeader();
+  StartNodes();
+  disk().FailSyncs(true);
+  control_.Open(ChangeKind::kReplace, CountingRows(10, 100));
+  control_.catalog.command_count = 1;  // The node tries to store that at once.
+  TellAll();
+  simulator_.RunFor(kAmpleTime);
+  ASSERT_FALSE(report_.disk_failure.ok());
+
+  disk().FailSyncs(false);
+  ASSERT_TRUE(Call(0, kWriteRows, Encode(control_.Rows())).ok());
+  ASSERT_TRUE(Call(0, kFinishUpload, Encode(control_.Tally())).ok());
+  control_.Seal();
+  TellAll();
+  ASSERT_TRUE(simulator_.RunUntil(
+      kAmpleTime, [&] { return !report_.copies.empty() && report_.copies[0].state != CopyState::kWorking; }));
+  EXPECT_EQ(report_.copies[0].state, CopyState::kHeld) << report_.copies[0].error.ToString();
+}
+
 TEST_F(NodeDiskTest, TheScrubKeepsItsIntervalHoweverManyVersionsShareRows) {
   options_.scrub_interval = 10s;
   StartNodes();

@@ -1,5 +1,4 @@
 // Scripted situations for the node agent.
-#include <gtest/gtest-spi.h>
 
 #include "model/read_messages.h"
 #include "protocol/draft_messages.h"
@@ -363,14 +362,12 @@ TEST_P(EmptyNodeTest, ButNoneThatWasLeftOutOfTheRestoreThatItsLeaderAwaits) {
   EXPECT_FALSE(JoinsCaller());
 }
 
-// Open: journal/bugs/empty-node-joins-left-out-node.md.
-TEST_P(EmptyNodeTest, KnownGapNorOnceThatLeaderHasASnapshotWhichItHandsToNobody) {
+TEST_P(EmptyNodeTest, NorOnceThatLeaderHasASnapshotWhichItHandsToNobody) {
   network_.Listen("nobody", life_, [](uint16_t, const Bytes&, const ReplyTask& reply) {
-    reply(Encode(HeartbeatReply{.session = 1}));
+    reply(Encode(HeartbeatReply{.session = 1, .awaited_founding = {2, 2}}));
   });
   simulator_.RunFor(kAmpleTime);
-  const bool has_joined = JoinsCaller();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined), "has_joined");
+  EXPECT_FALSE(JoinsCaller());
 }
 
 TEST_P(EmptyNodeTest, JoinsNoCopyThoughThatStillListsItAndASeed) {

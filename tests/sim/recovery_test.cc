@@ -261,6 +261,35 @@ TEST_P(RecoveryTest, NodesThatReturnAfterTheirLossWasAcceptedKeepTheirRowsUntilT
   }
 }
 
+TEST_P(RecoveryTest, APublishOutwaitsANamesakeWhoseWitnessesHaveRestarted) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  SimNode& node = Node(seated[0]);
+  // The process runs on, out of the controllers' reach, and the node is made again elsewhere.
+  SimNode former(world_->simulator, world_->network,
+                 {.self = world_->checker.newest().members.at(node.name()).node,
+                  .cluster_name = world_->checker.newest().cluster_name,
+                  .controllers = {"nobody"}},
+                 [](const Catalog&) {});
+  former.disk().CopyFrom(node.disk());
+  Destroy(node.name());
+  former.Start();
+  former.life().name = "former";
+  node.set_address("elsewhere");
+  node.Start();
+  Wait();
+  ASSERT_FALSE(MayBeStale(former.health()));
+
+  world_->network.Cut("former", "*");
+  world_->network.Cut("*", "former");
+  for (const std::string& name : {seated[1], seated[2]}) {
+    Node(name).Kill(/*power_cut=*/false);
+    Node(name).Start();
+  }
+  EXPECT_FALSE(IsStaleAfterPublish(former));
+  former.Kill(/*power_cut=*/false);
+}
+
 TEST_P(RecoveryTest, KnownGapNodesThatWereOnlyCutOffVouchAfterTheirLossIsAccepted) {
   Found({.shards = 1, .replicas = 3});
   const Names seated = Seated(0);

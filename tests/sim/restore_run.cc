@@ -38,6 +38,7 @@ class RestoreRun {
     for (Publisher& publisher : publishers_) publisher.Retire();
 
     world_.StartAll();
+    FoundAgainIfNoDiskKnows();
     Rebuild();
     const uint64_t highest = std::max(world_.checker.last_number(), reader_.view().mark());
     if (world_.checker.newest().stamp.published < highest) GoOnAbove(highest);
@@ -71,6 +72,19 @@ class RestoreRun {
       std::exchange(administrator_, NewLife("administrator"))->alive = false;
       Decide(request);
     });
+  }
+
+  // Every disk may have been wiped, or put back to before the founding. If etcd has the cluster, init
+  // refuses.
+  void FoundAgainIfNoDiskKnows() {
+    const auto knows = [](const auto& node) {
+      const Result<Witness::Record> record = Witness::ReadRecord(node->disk());
+      return !node->CatalogOnDisk().stamp.cluster.empty() ||
+             (record.ok() && !record->state.stored.cluster.empty());
+    };
+    if (std::ranges::any_of(world_.nodes, knows)) return;
+    simulator_.Count("clusters that no disk knew");
+    world_.RunInit(/*from_one=*/false);
   }
 
   std::string FindUnfinishedWork() const {

@@ -42,6 +42,7 @@ struct World {
   Result<ClusterStatus> GetStatus() const;
 
   void StartAll();
+  void RunInit(bool from_one);
   // Runs until `lack` no longer says what is wrong, and fails the run if that takes too long.
   void Await(const std::string& goal, const std::function<std::string()>& lack);
   // As in Checker.
@@ -70,7 +71,6 @@ struct World {
   void CallFrom(size_t controller, const LifeHandle& caller, uint16_t type, const Bytes& request,
                 const LeaderReplyTask& done);
   void OnCatalog(const std::string& node, const Catalog& catalog);
-  void RunInit(bool from_one);
   void TickEtcd();
 
   size_t last_leader_ = 0;  // where a call begins; each then goes round by itself
