@@ -7,13 +7,13 @@ The candidate stays on its disk for good. So would one on a node that returns af
 
 **Cause.** A copy from the abandoned history goes only on `--discard-history`, and this node is listed under no history.
 
-| Option, not built | Verdict |
+| Option | Verdict |
 |---|---|
-| Delete every copy with a skipped serial once the node has joined | A node that has lost its catalog joins too, and its copies may be the last of a confirmed version. |
-| Delete those that the node's former catalog had as candidates with no number | That catalog may have lagged, and the abandoned history may have confirmed them. |
+| Delete every copy with a skipped serial once the node has joined | Built, as `free-abandoned` in `experiments/histories`. It frees the candidate, and also one that was published while the node was away, which may be that version's last copy. The two runs leave the node the same disk. |
+| Delete those that the node's former catalog had as candidates with no number | It would delete the same copy. |
 | Count the node as another history | It would be out of service until an administrator acts, for rows that were most likely never published. |
-| Let `sheaf recover` list such copies, and discard them on request | The one to try. It needs a field in the heartbeat. |
+| Let `sheaf recover` list such copies, and discard them on request | Not built. It is a new command for what an empty disk already does. |
 
 Keeping the copy costs room, and loses nothing.
 
-**Test.** `NodeRecordTest.KnownGapItFreesACandidateThatTheClusterWentOnWithout`.
+**Tests.** `AbandonedCandidateTest.KnownGapItIsFreed`, and its twin `ItIsKeptIfItWasPublishedWhileTheNodeWasAway`.

@@ -4,11 +4,13 @@
 
 **Cause.** A cold start whose clock is not ahead of the next number draws a jump of up to three years, however small the lead.
 
-| Option, none built | Why not |
+Two fixes were built as switches in `experiments/histories`, and run against the leader's tests. Neither was kept.
+
+| Option | Result |
 |---|---|
-| A small jump for a small lead | Two starts from one snapshot would then share numbers far more often. That trades a wrong answer for an outage. |
-| Wait for the clock | No proof for up to a minute, and only for leads that short. |
-| Go above what readers have seen | [One false floor](../cold-starts.md) would use up the numbers. |
+| `small-jump`: a lead of under two minutes goes on two minutes ahead of the clock | It mends this run. But a restore two minutes later came within a second of the same number, so it trades an outage for a wrong answer. |
+| `floors`: until the first version, go above what a reader has seen, if a lost history could have drawn that | It mends the run only if the reader is heard before the first publish. And one false claim after a plain power cut put the numbers three years ahead, so any reader could cause this very bug. |
+| Wait for the clock | Not built. Clocks that went back with the snapshots would all stop at the lost history's first number. |
 
 **Way round.** `sheaf recover --next-version`, above the number in the readers' error.
 

@@ -89,9 +89,8 @@ class HandoverRun {
     for (const auto& node : world_.nodes) {
       if (!simulator_.failure().empty()) return;
       Wipe(*node);
-      const NodeAgent& agent = node->agent();
-      world_.Await("in a roll", [&] { return agent.Ready().message(); });
-      for (const Duty& duty : ListDuties(agent.catalog(), node->name())) {
+      world_.Await("in a roll", [&] { return node->agent().Ready().message(); });
+      for (const Duty& duty : ListDuties(node->catalogs().known(), node->name())) {
         if (duty.draft == nullptr && !node->CopiesOnDisk().contains(duty.key) &&
             !world_.checker.IsDiscarded(duty.key.version))
           simulator_.Fail(node->name(), " is ready without ", duty.key);

@@ -57,25 +57,49 @@ TEST_F(NodeRecordTest, ARestoredNodeTakesNoPeersLaterSnapshot) {
   EXPECT_TRUE(Takes(later));
 }
 
-// Open: journal/bugs/late-node-keeps-abandoned-candidate.md.
-TEST_F(NodeRecordTest, KnownGapItFreesACandidateThatTheClusterWentOnWithout) {
-  control_.catalog.lineage.branches = {{.ballot = {1, 0}}};
-  Restart(0);
-  TellAll();
-  const Catalog earlier = control_.catalog;
-  const CopyKey candidate{Seal(ChangeKind::kReplace, CountingRows(10, 200)), 0};
-  ASSERT_TRUE(node().CopiesOnDisk().contains(candidate));
+// The node has sealed a candidate, and the cluster goes on from a catalog that is older than that.
+class AbandonedCandidateTest : public NodeRecordTest {
+ protected:
+  AbandonedCandidateTest() {
+    control_.catalog.lineage.branches = {{.ballot = {1, 0}}};
+    Restart(0);
+    TellAll();
+    earlier_ = control_.catalog;
+    candidate_ = {Seal(ChangeKind::kReplace, CountingRows(10, 200)), 0};
+    EXPECT_TRUE(IsKept());
+  }
 
-  Catalog resumed = earlier;
-  resumed.lineage.Succeed(earlier.stamp);
-  resumed.lineage.branches.push_back({earlier.stamp, {5, 0}, earlier.next_serial, earlier.next_serial + 100});
-  resumed.next_serial += 100;
-  resumed.stamp.revision.epoch = 5;
-  ASSERT_TRUE(Takes(resumed));
-  for (const uint64_t value : {300, 400}) Publish(ChangeKind::kReplace, CountingRows(10, value));
-  simulator_.RunFor(1h);
-  const bool is_kept = node().CopiesOnDisk().contains(candidate);
+  void GoOnWithoutIt() {
+    Catalog resumed = earlier_;
+    resumed.lineage.Succeed(earlier_.stamp);
+    resumed.lineage.branches.push_back(
+        {earlier_.stamp, {5, 0}, earlier_.next_serial, earlier_.next_serial + 100});
+    resumed.next_serial += 100;
+    resumed.stamp.revision.epoch = 5;
+    ASSERT_TRUE(Takes(resumed));
+    for (const uint64_t value : {300, 400}) Publish(ChangeKind::kReplace, CountingRows(10, value));
+    simulator_.RunFor(1h);
+  }
+
+  bool IsKept() { return node().CopiesOnDisk().contains(candidate_); }
+
+  Catalog earlier_;
+  CopyKey candidate_;
+};
+
+// Open, since the node cannot tell it from the next: journal/bugs/late-node-keeps-abandoned-candidate.md.
+TEST_F(AbandonedCandidateTest, KnownGapItIsFreed) {
+  GoOnWithoutIt();
+  const bool is_kept = IsKept();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_kept), "is_kept");
+}
+
+TEST_F(AbandonedCandidateTest, ItIsKeptIfItWasPublishedWhileTheNodeWasAway) {
+  node().Kill(/*power_cut=*/false);
+  control_.Publish();
+  Restart(0);
+  GoOnWithoutIt();
+  EXPECT_TRUE(IsKept());
 }
 
 TEST_F(NodeRecordTest, AStampHoldsThoughOnlyTheRecordHadTheCluster) {
