@@ -16,6 +16,9 @@ with at least 9 and 116 findings.
 
 More runs, or other odds for the faults, were not tried: they would cost more and still leave it to chance. The drills have a run of their own in `make test`, so no other run's workload changed.
 
+The first part that stands was later missed in five runs. A run of 30 s on a busy machine makes about ten publishes, and may write no part twice. Of five more runs, three showed the bug.
+A fourth drill now writes two parts twice. In two of the runs that missed it a publish had no end in 120 s. Their records are gone, and the same seeds did not repeat it.
+
 ## The simulation
 
 Three of its 47 mutants no longer fitted the source, and were refitted. Then seeds caught 39, and scripted tests the other eight.

@@ -30,6 +30,7 @@ class Drills:
         drills |= {"late answers": self._overtake_answers} if network else {}
         drills |= {"crash at a confirmation": self._crash_at_confirmation}
         drills |= {"stale survivors": self._leave_stale_survivors}
+        drills |= {"rewritten parts": self._rewrite_parts}
         status = self._nemesis.heal()
         for name, drill in drills.items():
             if drill(status):
@@ -73,3 +74,10 @@ class Drills:
             nemesis.readers.audit(side, path)
         time.sleep(SURVIVAL_S)
         return published
+
+    def _rewrite_parts(self, _: dict[str, Any]) -> bool:
+        """Each is written with other rows first."""
+        if not self._publisher.publish_little(parts=2):
+            return False
+        self._nemesis.readers.audit(self._publisher.last_number, "direct")
+        return True

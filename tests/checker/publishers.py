@@ -356,7 +356,7 @@ class Publisher:
             if "attempt" in begun.json():  # Earlier releases have none.
                 words += ["--attempt", begun.json()["attempt"]]
             # Never in a retry, which the commit of the attempt before it may overtake.
-            if not self._is_retry and self._random.random() < 0.5:
+            if not self._is_retry and (calm or self._random.random() < 0.5):
                 spoiled = self._scratch / f"spoiled{part}"
                 for change in operation.changes:
                     change.write(spoiled, part, operation.parts, spoiled=True)

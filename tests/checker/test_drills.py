@@ -10,6 +10,8 @@ def test_drills_break_no_promise(tmp_path: Path) -> None:
     figures = run_checker(tmp_path, "--drills")
 
     assert {"drills: unserved base", "drills: crash at a confirmation"} <= figures.keys()
+    assert "drills: rewritten parts" in figures
+    assert figures["parts written twice"] >= 2
     assert all(figures[f"stale answers that were marked, {path}"] > 0 for path in PATHS)
     assert figures["answers with removed rows that were marked"] > 0
     own_up_if_without_root("late answers")
