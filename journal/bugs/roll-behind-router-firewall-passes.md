@@ -8,6 +8,9 @@
 
 **Cost.** `safe-to-stop` waits for one more call after each restart and election. If the routers reach no node at all, it waits for three misses of each.
 
+**What failed.** The first fix looked for routers in the catalog that the leader edits, which is empty until it has proof. So a new leader still took them for none, and passed every node.
+The test missed that, since its fake cluster reported a miss even with no router up. We saw it when the test passed with the wait taken out. The fake now follows the real service, and the leader waits whether or not it knows of routers.
+
 **What is left.** A router that gives no verdict lets the node count until the next call, up to 30 s later.
 
 **Test.** `UnreachedNode.LetsNoOtherStopBeforeARouterHasReachedItsProcessUnderThisLeader`.

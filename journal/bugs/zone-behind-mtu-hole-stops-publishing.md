@@ -13,4 +13,4 @@ By the logs, etcd held no election. Its heartbeats are small too, so it keeps a 
 
 **Way round.** Mend the MTU, or stop that zone's member and controller.
 
-**Test.** `tests/bugs/test_etcd_leader_behind_hole.py` puts etcd's leader behind the hole, and is expected to fail. No test pins the wait of 15 s.
+**Test.** `tests/bugs/test_etcd_leader_behind_hole.py` puts etcd's leader behind the hole, and is expected to fail. `Fitness.KnownGapANodeThatReportsButGetsNoCatalogDelaysNoPublish` pins the wait of 15 s.

@@ -1,5 +1,7 @@
 #include "control/fitness.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -42,6 +44,24 @@ TEST(Fitness, ALeaderMakesWayIfItsSavesDoNotReachWitnessesThatReport) {
     cluster.Run(10s);
     EXPECT_EQ(cluster.leader().WhyMakeWay().has_value(), deaf == 2);
   }
+}
+
+// Open: journal/bugs/zone-behind-mtu-hole-stops-publishing.md.
+TEST(Fitness, KnownGapANodeThatReportsButGetsNoCatalogDelaysNoPublish) {
+  TestCluster cluster(1);
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("1")), IsVersion(1));
+  cluster.AddNode("spare");
+  cluster.Run(5s);
+  const auto is_quick = [&](uint64_t number) {
+    const Time began = cluster.now;
+    EXPECT_THAT(cluster.Publish(TestCluster::Replace(Cat(number))), IsVersion(number));
+    return cluster.now - began < 10s;
+  };
+  ASSERT_TRUE(is_quick(2));
+  cluster.nodes["spare"].gets_saves = false;
+  cluster.Run(1min);
+  const bool was_quick = is_quick(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(was_quick), "was_quick");
 }
 
 TEST(Fitness, ALeaderDoesNotMakeWayForNodesThatWereLeftOutOfARestore) {

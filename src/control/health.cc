@@ -19,8 +19,6 @@
 namespace sheaf {
 namespace {
 
-const Catalog& Shown(const Term& term) { return term.in_force ? *term.in_force : term.catalog; }
-
 bool IsLiveCopy(const Term& term, const std::string& name, const VersionRecord& version, uint32_t shard) {
   return term.fleet.Holds(name, version.manifest.identity, shard) &&
          !term.reach.IsUnreached(name, term.fleet);

@@ -339,7 +339,7 @@ void Leader::OnAddressChecked(const AddressCheck& check, const Result<ProcessTok
   impl_->term().reach.OnChecked(check, answer, impl_->fleet());
 }
 std::vector<AddressCheck> Leader::TakeChecksForRouters() {
-  return impl_->term().reach.TakeDueForRouters(impl_->fleet(), impl_->term().catalog.routers);
+  return impl_->term().reach.TakeDueForRouters(impl_->fleet(), Shown(impl_->term()).routers);
 }
 void Leader::OnCheckedByRouters(const AddressCheck& check, bool missed) {
   impl_->term().reach.OnCheckedByRouters(check, missed, impl_->fleet());

@@ -25,7 +25,8 @@ void Reach::OnChecked(const AddressCheck& check, const Result<ProcessToken>& ans
 std::vector<AddressCheck> Reach::TakeDueForRouters(const Fleet& fleet, const std::vector<NodeInfo>& routers) {
   has_routers_ = !routers.empty();
   const auto is_up = [&](const NodeInfo& router) { return fleet.IsRouterUp(router.name); };
-  if (has_routers_ && fleet.InElectionGrace() && std::ranges::none_of(routers, is_up)) return {};
+  // A leader whose etcd was lost has yet to learn whether there are routers.
+  if (fleet.InElectionGrace() && std::ranges::none_of(routers, is_up)) return {};
   return by_routers_.TakeDue(fleet);
 }
 

@@ -179,6 +179,7 @@ TEST_F(UnreachedNode, IsNoCopyToANewLeaderThatReachesNobody) {
 }
 
 TEST_F(UnreachedNode, IsNoCopyIfOnlyRoutersMissItButKeepsItsSeat) {
+  router_version = 1;
   nodes["s0r0"].takes_routers_calls = false;
   Run(options.replace_after + 1min);
   EXPECT_EQ(GetStatus().under_replicated, 1U);
@@ -215,6 +216,7 @@ TEST_F(UnreachedNode, LetsNoOtherStopBeforeARouterHasReachedItsProcessUnderThisL
 }
 
 TEST_F(UnreachedNode, CountsIfTheRoutersReachNoneButTheLeaderDoes) {
+  router_version = 1;
   for (auto& [name, node] : nodes) node.takes_routers_calls = false;
   Run(1min);
   EXPECT_THAT(GetStatus().warnings, ::testing::Contains(HasSubstr("4 running nodes answer the leader but")));
@@ -222,6 +224,7 @@ TEST_F(UnreachedNode, CountsIfTheRoutersReachNoneButTheLeaderDoes) {
 }
 
 TEST_F(UnreachedNode, IsNoCopyToANewLeaderIfNeitherItNorARouterReachesAny) {
+  router_version = 1;
   for (auto& [name, node] : nodes) {
     node.takes_routers_calls = false;
     RestartBehindFirewall(name);

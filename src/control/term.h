@@ -65,4 +65,7 @@ uint32_t CountNodes(const std::vector<std::string>& nodes, Predicate predicate) 
   return static_cast<uint32_t>(std::ranges::count_if(nodes, predicate));
 }
 
+// What status and safe-to-stop go by, since `catalog` is empty until the leader has proof.
+inline const Catalog& Shown(const Term& term) { return term.in_force ? *term.in_force : term.catalog; }
+
 }  // namespace sheaf

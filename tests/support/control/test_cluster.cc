@@ -158,8 +158,9 @@ void TestCluster::CheckAddresses() {
     if (node.running && node.takes_calls) answer = ProcessToken{check.node.name, node.incarnation.high};
     leader_->OnAddressChecked(check, answer);
   }
+  const bool has_router = !leader_->LiveRouters().empty();
   for (const AddressCheck& check : leader_->TakeChecksForRouters())
-    leader_->OnCheckedByRouters(check, !nodes.at(check.node.name).takes_routers_calls);
+    leader_->OnCheckedByRouters(check, has_router && !nodes.at(check.node.name).takes_routers_calls);
 }
 
 std::vector<Digest> TestCluster::Digests(const DraftRecord& draft, uint32_t shard, uint64_t error) const {
@@ -311,7 +312,8 @@ void TestCluster::SendHeartbeat(FakeNode& node, Heartbeat report) {
                     node.waiting = false;
                     if (!bytes.ok()) return;
                     const HeartbeatReply reply = *Decode<HeartbeatReply>(*bytes);
-                    if (node.gets_saves || reply.to_witness.empty()) Obey(node, reply);
+                    if (node.gets_saves || (reply.to_witness.empty() && reply.catalog.empty()))
+                      Obey(node, reply);
                   });
 }
 
