@@ -8,4 +8,4 @@
 
 **Cost.** The cluster's administrator must grow or shrink first. To give new models a count, a rebalance must change some model to it.
 
-**Test.** `Isolation.OneModelsAdministratorDoesNotSetTheShardCountOfNewModels`.
+**Test.** `Isolation.OneModelsAdministratorDoesNotSetTheShardCountOfNewModels`, which fails without either half of the fix.

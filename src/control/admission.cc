@@ -4,6 +4,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/memory_ledger.h"
 #include "control/candidate.h"
 #include "control/holders.h"
 #include "control/hosts.h"
@@ -21,6 +22,10 @@
 
 namespace sheaf {
 namespace {
+
+// A controller takes about 16 bytes for each of a stored catalog, and a router 6 beside its caches.
+constexpr uint64_t kMemoryPerCatalogByte = 32;
+constexpr size_t kLeastCatalogLimit = size_t{1} << 20;
 
 constexpr size_t kMaxOpenDrafts = 64;  // in each model
 constexpr size_t kDraftsKeptForWaysOut = 8;
@@ -300,6 +305,26 @@ size_t ProjectedBytesOf(const Catalog& catalog, const std::string& model) {
   return ProjectedBytes(catalog, /*with_rollback=*/false) - ProjectedBytes(others, /*with_rollback=*/false);
 }
 
+struct CatalogLimit {
+  size_t bytes = 0;
+  std::string set_by;  // the server whose memory lowers it, if any
+};
+
+// Nodes judge their own room when a draft opens. Controllers and routers cannot refuse a catalog or a view.
+CatalogLimit LimitByMemory(const Term& term) {
+  CatalogLimit limit{.bytes = term.options.max_catalog_bytes};
+  const auto fit = [&](const std::string& server, uint64_t usable_memory) {
+    const size_t bytes = std::max<size_t>(usable_memory / kMemoryPerCatalogByte, kLeastCatalogLimit);
+    if (bytes < limit.bytes) limit = {bytes, server};
+  };
+  fit("the controllers", UsableMemory());
+  for (const auto& [name, router] : term.fleet.routers()) {
+    const bool may_return = term.fleet.RouterSilentFor(name) < term.options.replace_after;
+    if (may_return && router.last.usable_memory > 0) fit(name, router.last.usable_memory);
+  }
+  return limit;
+}
+
 // Whether the newest draft fits. A way out may go a quarter over the limit, and then retires its own model's
 // versions early. If it has none to give, it may go half over, so that no model can take another's way out.
 // Any draft may use that quarter if it leaves as much of it free as its model takes. So the model that has
@@ -307,7 +332,9 @@ size_t ProjectedBytesOf(const Catalog& catalog, const std::string& model) {
 Status FitInCatalog(const Term& term, Catalog& catalog) {
   const DraftRecord& draft = catalog.drafts.back();
   const bool is_way_out = IsWayOut(draft);
-  const size_t limit = term.options.max_catalog_bytes;
+  // A small container is no reason to retire a version early.
+  const auto [limit, set_by] =
+      is_way_out ? CatalogLimit{.bytes = term.options.max_catalog_bytes} : LimitByMemory(term);
   const size_t margin = is_way_out ? limit / 4 : 0;
   std::vector<uint64_t> retired;
   for (size_t bytes = 0; (bytes = ProjectedBytes(catalog, !is_way_out)) > limit + margin;) {
@@ -318,7 +345,8 @@ Status FitInCatalog(const Term& term, Catalog& catalog) {
     if (!number) {
       return Error(Code::kTooLarge, "the catalog would take ", bytes,
                    " bytes, with room for a rollback, above its limit of ", limit,
-                   ": wait for versions to retire, or use fewer tables or shorter names");
+                   ": wait for versions to retire, or use fewer tables or shorter names",
+                   set_by.empty() ? "" : Cat(", or give ", set_by, " more memory"));
     }
     retired.push_back(*number);
   }

@@ -1,4 +1,5 @@
 // What must still work when something is full or sick.
+#include "base/test_memory_limit.h"
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -38,6 +39,42 @@ TEST(WaysOut, RollbacksAndDropsPassAFullCatalog) {
   for (uint64_t i = 0; i < 3; ++i)
     EXPECT_THAT(cluster.Publish(Drop(names[i], names[i])), IsVersion(newest + 2 + i));
   EXPECT_THAT(cluster.Publish(TestCluster::Rollback("again", newest)), IsVersion(newest + 5));
+}
+
+// With 2.4 MB of catalog.
+void PublishManyTables(TestCluster& cluster) {
+  cluster.options.keep_contents = kMostKeptContents;
+  cluster.Elect();
+  std::vector<std::string> names;
+  while (names.size() < 2000) names.push_back(Cat(std::string(190, 'x'), names.size()));
+  ASSERT_THAT(cluster.Publish(TestCluster::Replace("all", names)), IsVersion(1));
+  for (int i = 2; i <= 4; ++i) ASSERT_THAT(cluster.Publish(TestCluster::Replace(Cat(i))), IsVersion(i));
+}
+
+TEST(WaysOut, OnlyTheyPassACatalogThatWouldFillAController) {
+  TestCluster cluster(1);
+  PublishManyTables(cluster);
+  const TestMemoryLimit limit(32);
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("more")),
+              FailsWith(Code::kTooLarge, "give the controllers more memory"));
+  EXPECT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(5));
+  EXPECT_THAT(cluster.Retained(), testing::ElementsAre(1, 2, 3, 4, 5));
+  TestMemoryLimit::Set(256);
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("again")), IsVersion(6));
+}
+
+TEST(WaysOut, OnlyTheyPassACatalogThatWouldFillARouter) {
+  TestCluster cluster(1);
+  PublishManyTables(cluster);
+  cluster.router_version = 100;
+  cluster.router_memory = 32 << 20;
+  cluster.Run(1s);
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("more")),
+              FailsWith(Code::kTooLarge, "give router more memory"));
+  EXPECT_THAT(cluster.Publish(TestCluster::Rollback("back", 1)), IsVersion(5));
+  cluster.router_version.reset();
+  cluster.Run(cluster.options.replace_after + 1s);
+  EXPECT_THAT(cluster.Publish(TestCluster::Replace("again")), IsVersion(6));
 }
 
 TEST(WaysOut, APublishIsQueuedBehindARebalanceButNotARebalanceBehindAWriter) {

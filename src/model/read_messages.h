@@ -164,8 +164,9 @@ struct RouterHeartbeat {
   uint64_t process = 0;                 // as in RouterState
   uint32_t level = kLowestServerLevel;  // its highest
   uint32_t clients = 0;                 // as ClientCount gives it
+  uint64_t usable_memory = 0;           // in bytes; 0 if unknown
   SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models, revision,
-               process, level, clients)
+               process, level, clients, usable_memory)
 };
 
 }  // namespace sheaf

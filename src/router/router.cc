@@ -1,5 +1,6 @@
 #include "router/router.h"
 
+#include "base/memory_ledger.h"
 #include "base/out_of_memory.h"
 #include "model/refusals.h"
 #include "net/callers.h"
@@ -397,6 +398,7 @@ void Router::Beat() {
   heartbeat.filled = state.filled;
   heartbeat.revision = state.revision;
   heartbeat.process = process_;
+  heartbeat.usable_memory = UsableMemory();
   models_->ForEach([&](ServedModel& model) {
     heartbeat.clients = std::max(heartbeat.clients, model.clients.count());
     if (model.serial != kDefaultModel && model.reads.InLastMinute(Now()))

@@ -57,6 +57,7 @@ void TestCluster::Step() {
     heartbeat.filled = router_filled;
     heartbeat.revision = router_revision;
     heartbeat.vitals = router_vitals;
+    heartbeat.usable_memory = router_memory;
     leader_->Handle(kRouterHeartbeat, Encode(heartbeat), now, [](const Result<Bytes>&) {});
     leader_->OnTraffic("router", AllTraffic{router_traffic});
   }

@@ -156,6 +156,7 @@ class TestCluster {
   uint64_t router_filled = 0;
   Revision router_revision;
   Vitals router_vitals;
+  uint64_t router_memory = 0;
   Traffic router_traffic;
   uint64_t rows_in_next_table = 100;
   std::optional<uint64_t> rows_in_next_patch;      // on each shard
