@@ -13,4 +13,7 @@ At a cut-over, a later lookup would have had an older version than an earlier on
 
 **Test.** `test_inductor_keeps_lookups_in_their_order`. Its file also passed on PyTorch 2.14.1.
 
-**Cost.** One addition for each lookup after a graph's first. A branch of `torch.cond` is a graph of its own, and is ordered only within itself.
+**Cost.** One addition for each lookup after a graph's first. [Branches](cond-lookup-runs-out-of-order.md) needed more.
+
+**Caches.** PyTorch knows a compiled graph by what Dynamo saw, which is before the chain is added. One that release `cb1553f8` cached is not reused, since it lacks [the assertion](aot-model-ignores-failed-lookup.md).
+With only the chain taken out, the stale graph was reused. So a later change to the chain must change `_lookup` too. Graphs with a branch or loop are not cached.

@@ -16,6 +16,7 @@ import torch
 from torch import Tensor
 from torch.fx.experimental import proxy_tensor
 
+from sheaf._lookup_order import keep_lookups_in_order
 from sheaf._tracing import fx_tracer
 from sheaf.client import DEFAULT_DEADLINE_MS, POOL_MODES, PoolMode
 from sheaf.errors import InvalidArgumentError
@@ -309,17 +310,6 @@ def _shapes_of_lookup(
     return found
 
 
-def _trace_in_order(mode: Any, operator: Any, types: Any, inputs: Any, named: Any) -> Any:
-    """Each lookup in a graph needs the version of the one before, so no compiler can run it first."""
-    moment, *others = inputs
-    if (last := getattr(mode.tracer, "sheaf_last_version", None)) is not None:
-        with mode:
-            moment = moment + last
-    found = mode.__torch_dispatch__(operator, types, (moment, *others), named)
-    mode.tracer.sheaf_last_version = found[0]
-    return found
-
-
-torch.library.register_torch_dispatch("sheaf::lookup", proxy_tensor.ProxyTorchDispatchMode, _trace_in_order)
+keep_lookups_in_order()
 torch.library.register_fake("sheaf::lookup", _shapes_of_lookup)
 torch.library.register_fake("sheaf::now", lambda moment: None)

@@ -156,33 +156,62 @@ def test_no_compiler_folds_or_merges_a_lookup(
         assert statuses.tolist() == [sheaf.RowStatus.FOUND] * len(history)
 
 
-BRANCH_IS_UNORDERED = pytest.mark.xfail(strict=False, raises=StillBrokenError, reason="Inductor may choose")
+def in_a_branch(look: Callable[[Tensor], Tensor], ids: Tensor) -> Any:
+    return torch.cond(ids[0] > 0, look, look, (ids,))
 
 
-@pytest.mark.parametrize("in_branch", [False, pytest.param(True, marks=BRANCH_IS_UNORDERED)])
+def in_a_loop(look: Callable[[Tensor], Tensor], ids: Tensor) -> Any:
+    start = torch.tensor(0), torch.zeros(len(ids) // 3, DIM)
+    return torch.while_loop(lambda turn, _: turn < 1, lambda turn, _: (turn + 1, look(ids)), start)[1]
+
+
+PLACES: dict[str, Callable[[Callable[[Tensor], Tensor], Tensor], Any]] = {
+    "plain": lambda look, ids: look(ids),
+    "branch": in_a_branch,
+    "nested": lambda look, ids: in_a_branch(lambda inner: in_a_branch(look, inner), ids),
+    "loop": in_a_loop,
+}
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "packaged"),
+    [
+        ("plain", "plain", False),
+        ("plain", "branch", False),
+        ("branch", "plain", False),
+        ("nested", "loop", False),
+        ("branch", "branch", True),
+    ],
+)
 def test_inductor_keeps_lookups_in_their_order(
-    cluster: Cluster, table: str, sparse: Embeddings, in_branch: bool
+    cluster: Cluster, table: str, sparse: Embeddings, first: str, second: str, packaged: bool, tmp_path: Path
 ) -> None:
     """It would save memory by making the largest last. At a cut-over, the versions would then go back."""
 
     def look(ids: Tensor) -> Tensor:
         return sparse(ids, ids).embeddings["clicked"] * 2
 
-    def score(large: Tensor, small: Tensor, wide: Tensor) -> Tensor:
-        first = sparse(large, large).embeddings["clicked"]
-        second = torch.cond(wide[0, 0] > 0, look, look, (small,)) if in_branch else look(small)
-        return (second @ wide @ wide.T).sum() + first.sum()
+    class Score(torch.nn.Module):  # type: ignore[misc]
+        def forward(self, large: Tensor, small: Tensor, wide: Tensor) -> Tensor:
+            many, few = PLACES[first](look, large), PLACES[second](look, small)
+            return (few @ wide @ wide.T).sum() + many.sum()
 
     torch.compiler.reset()
-    publish(cluster, table)
-    inputs = torch.ones(3000, dtype=torch.int64), torch.ones(3, dtype=torch.int64), torch.ones(DIM, 4096)
+    rows, _ = publish(cluster, table)
+    inputs = torch.ones(3000, dtype=torch.int64), torch.ones(3, dtype=torch.int64), torch.ones(DIM, 4096) / 64
     sparse(*BATCH)
-    compiled = torch.compile(score, fullgraph=True)
+    if packaged:
+        program = torch.export.export(Score(), inputs)
+        package = torch._inductor.aoti_compile_and_package(program, package_path=str(tmp_path / "score.pt2"))
+        compiled = torch._inductor.aoti_load_package(package)
+    else:
+        compiled = torch.compile(Score(), fullgraph=True)
     compiled(*inputs)
     with torch.autograd.profiler.profile(record_shapes=True) as profile:
-        compiled(*inputs)
+        score = compiled(*inputs)
     lookups = [event for event in profile.function_events if event.name == "sheaf::lookup"]
-    must_hold([event.input_shapes[1] for event in lookups] == [[3000], [3]], "the second ran first")
+    assert [event.input_shapes[1] for event in lookups] == [[3000], [3]]
+    torch.testing.assert_close(score, 2 * (DIM + 1000) * rows[1].sum(), rtol=1e-3, atol=0.5)
 
 
 def test_one_model_reads_every_element_type(cluster: Cluster, table: str, sparse: Embeddings) -> None:

@@ -1,0 +1,88 @@
+"""Makes each lookup in a graph need a result of the one before, so that no compiler can run it first.
+
+At a cut-over, versions would go back otherwise (journal/bugs/compiler-swaps-lookups.md).
+"""
+
+import functools
+import itertools
+from typing import Any
+
+import torch
+from torch.fx import GraphModule, Node
+from torch.fx.experimental import proxy_tensor
+
+# What says where in the model a node is from.
+_ORIGINS = ("nn_module_stack", "stack_trace", "torch_fn", "partitioner_tag")
+
+
+def keep_lookups_in_order() -> None:
+    """Call it once, after any other change to fx's tracer."""
+    torch.library.register_torch_dispatch("sheaf::lookup", proxy_tensor.ProxyTorchDispatchMode, _trace_lookup)
+    trace = proxy_tensor.PythonKeyTracer.trace
+
+    @functools.wraps(trace)
+    def trace_in_order(self: Any, *others: Any, **named: Any) -> Any:
+        graph = trace(self, *others, **named)
+        _chain_subgraphs(graph, self.root)
+        return graph
+
+    proxy_tensor.PythonKeyTracer.trace = trace_in_order
+
+
+def _trace_lookup(mode: Any, operator: Any, types: Any, inputs: Any, named: Any) -> Any:
+    moment, *others = inputs
+    if (last := getattr(mode.tracer, "sheaf_last_version", None)) is not None:
+        with mode:
+            moment = moment + last
+    found = mode.__torch_dispatch__(operator, types, (moment, *others), named)
+    mode.tracer.sheaf_last_version = found[0]
+    return found
+
+
+def _chain_subgraphs(graph: Any, root: Any) -> None:
+    """A branch or a loop is a graph of its own, which shows that it has lookups only once it is traced."""
+    steps = [node for node in graph.nodes if _looks_up(node, root)]
+    for earlier, later in itertools.pairwise(steps):
+        if not (_is_lookup(earlier) and _is_lookup(later)):
+            _make_wait(later, earlier)
+
+
+def _is_lookup(node: Node) -> bool:
+    return node.target is torch.ops.sheaf.lookup.default
+
+
+def _looks_up(node: Node, root: Any) -> bool:
+    if not isinstance(node.target, torch._ops.HigherOrderOperator):
+        return _is_lookup(node)
+    named = (getattr(root, each.target, None) for each in node.all_input_nodes if each.op == "get_attr")
+    inner = (each for each in named if isinstance(each, GraphModule))
+    return any(_looks_up(step, module) for module in inner for step in module.graph.nodes)
+
+
+def _first_with_data(nodes: Any) -> Node:
+    for node in nodes:
+        value = node.meta.get("val")
+        if isinstance(value, torch.Tensor) and value.is_cpu and str(value.numel()) != "0":
+            return node
+    raise RuntimeError(
+        "sheaf: a branch or loop with a lookup must take and return a tensor on the CPU, or it cannot be "
+        "kept in order with the model's other lookups"
+    )
+
+
+def _make_wait(later: Node, earlier: Node) -> None:
+    """Passes an input of `later` through a choice that needs a result of `earlier`, and changes nothing."""
+    result, needed = _first_with_data([earlier, *earlier.users]), _first_with_data(later.all_input_nodes)
+    aten, value = torch.ops.aten, result.meta["val"]
+
+    def add(operator: Any, *inputs: Any, like: Any) -> Node:
+        node = later.graph.call_function(operator, inputs)
+        node.meta.update({key: each for key, each in later.meta.items() if key in _ORIGINS}, val=like)
+        return node
+
+    with later.graph.inserting_before(later), proxy_tensor.disable_proxy_modes_tracing():
+        is_set = add(aten.ne.Scalar, result, 0, like=value != 0)
+        count = add(aten.sum.default, is_set, like=value.new_empty((), dtype=torch.int64))
+        never = add(aten.lt.Scalar, count, 0, like=value.new_empty((), dtype=torch.bool))
+        same = add(aten.where.self, never, never, needed, like=needed.meta["val"].clone())
+    later.replace_input_with(needed, same)
