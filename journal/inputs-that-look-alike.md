@@ -10,7 +10,9 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | A first save | A trainer saves `user/vectors.npy`, whose row i is ID i. | It dies before `ids.npy`. No table came before. A lost last part and a mixed copy are alike. | A later save is held to this one, now also through a rollback, a new type and a model's later publishes. |
 | A leftover part | Rank 1 ends an hour before rank 0, and the job writes `_SUCCESS`. | Rank 1's file is from the job of an hour ago, and today's rank 1 wrote nothing. | [The previous seal shows it](exact-seals.md), unless the job removed that. |
 | A leftover delta | A delta is written, and marked and sent an hour later. | This hour's job wrote nothing but the marker. | [Seals show it](bugs/sent-delta-is-forgotten.md). So may a retry key or `--base`. A model tester refuted this pair for a delta that was sent before, so [the catalog remembers the last four](bugs/leftover-delta-sent-again.md). |
-| A copy that is sealed again | A job copies a sealed folder, saves over all of it, and seals. One table has new rows. | The copy damages that table, and is sealed. All times are new. | [Times that were kept, or another tool's list](bugs/seal-replaces-contradicted-list.md). |
+| A copy that is sealed again | A job copies a sealed folder, saves over all of it, and seals. One table has new rows. | The copy damages that table, or the job dies after its IDs, and it is sealed. All times are new. | [Times that were kept, or another tool's list](bugs/seal-replaces-contradicted-list.md). |
+| Ranks that seal their own folders | Rank 1 seals an hour before rank 0, or has nothing new to save. | Rank 1 wrote nothing, and its folder is the last job's. | One seal for the job. [Comparing with the served table](bugs/draft-mixes-seals-that-share-nothing.md) refused a sound draft. |
+| A folder that is emptied during a draft | Two machines start from one checkpoint. Each saves its own rank over it, and seals the whole. | One folder is emptied, saved and sealed again between the parts. | A new folder for each save. |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
 | A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. The expected failure compares both files' bytes, as does the next. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |
@@ -27,8 +29,8 @@ In the next pairs the refusal is the lesser harm, and [the manual](../docs/refer
 | A new part beside the previous seal's | The table grows by parts. | The job has one more rank, and only that one wrote. |
 | An old `k=b` beside a new `k=a` | Each partition has its own job. | The writer b wrote nothing. |
 | A delta from before its table's last change, under a new seal | It waited, and is still wanted. | The job wrote no delta this time. |
-| [A sealed table that is gone](bugs/seal-refuses-pruned-folder.md) | It was removed on purpose. | A copy lost it. |
-| [A delta's file that another tool's list omits](bugs/seal-adopts-leftover-that-list-omits.md) | The list is of only some files. | The file is yesterday's. |
+| [A sealed table that is gone](bugs/seal-refuses-pruned-folder.md), or [a file of one](bugs/reseal-hides-lost-file-beside-news.md) | It was removed on purpose. | A copy lost it. |
+| [A file that another tool's list omits](bugs/seal-adopts-leftover-that-list-omits.md) | The list is of only some files. | The file is yesterday's. |
 | A file that another tool's list contradicts | The list is yesterday's. | It is today's, and the file is damaged. |
 | [A first seal of parts 40 minutes apart](bugs/first-seal-refuses-slow-save.md) | The save was slow. | The older is the last job's. |
 | [A first seal of a table that is newer than `_SUCCESS`](bugs/first-seal-refuses-table-after-marker.md) | An earlier step of the job wrote the marker. | An earlier job did, and this one died. |

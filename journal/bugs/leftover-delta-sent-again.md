@@ -17,4 +17,4 @@ Sealed files are known by their checksums and recorded times, and others by thei
 
 **Cost.** Each version's record has 4 more bytes for each table, and up to 84 for one that takes marked or sealed deltas. Controllers of `cb1553f8` drop the field.
 
-**Left.** [With no seal](sent-delta-is-forgotten.md), a leftover that was never sent, or that four other deltas have followed, or whose folder has no marker. `test_a_delta_of_nothing_but_a_leftover_is_refused` is expected to fail.
+**Left.** [With no seal](sent-delta-is-forgotten.md), a leftover that was never sent, or that four other deltas have followed, or whose folder has no marker or came back from an archive, which gives it new inodes. `test_a_delta_of_nothing_but_a_leftover_is_refused` is expected to fail.

@@ -1,9 +1,20 @@
-# Sealing again hides a lost file if another is new (open)
+# Sealing again hid a lost file if another was new
 
 **Found by** a model tester of recent fixes. A sealed delta lost its `deleted.npy`, gained dense weights, was sealed again, and was half applied.
 
-**Cause.** A seal seeks losses only if nothing is new.
+**Cause.** A seal sought losses only if nothing was new. No fix of ours brought that: release `cb1553f8` sought none.
 
-**Not yet tried.** Count a loss as a change of its folder in this save.
+| Option, on paper | Outcome |
+|---|---|
+| Refuse to seal after any loss | It stops jobs that remove old steps, or give their parts new names. |
+| Count a loss as a change of its folder | Removing a sent delta from a queue would stop those that wait beside it. |
+| The seal notes what has gone, and the publish judges | **Chosen.** Only a publish knows which files are one table. |
 
-**Test.** `test_a_seal_hides_no_lost_file_beside_a_new_one` is expected to fail.
+**Fix.** A publish is refused if a file has gone from a table, or from a partition of it, that was not written again. Without `--table`, so is one that has lost a table and has no new one.
+A lone file is held to that only if it has no IDs. Each folder keeps only its last losses, and only while it has older files.
+
+**Cost.** A line in the list for each such file. Removing a file on purpose beside a table that stays needs `--as-is`, or `--skip NAME`.
+
+**Left.** A loss that `--skip` excuses replaces the note of an earlier one in the same folder.
+
+**Test.** `SealTest.NewsElsewhereHidesNoLossFromATableThatWasNotWritten` and the two after it. In `test_saves.py`, `a_deltas_lost_deletes_beside_new_weights` and `a_queue_whose_sent_deltas_are_removed`.

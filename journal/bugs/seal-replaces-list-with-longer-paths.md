@@ -1,9 +1,11 @@
-# A seal ignores a list that was made in another folder (open)
+# A seal ignored a list that was made in another folder
 
 **Found by** a model tester of recent fixes. The list showed a damaged file, which was served once sealed.
 
-**Cause.** [The comparison](seal-replaces-contradicted-list.md) matches names exactly, while a publish drops leading steps.
+**Cause.** [The comparison](seal-replaces-contradicted-list.md) matched names exactly, while a publish drops leading steps.
 
-**Not yet tried.** Ask the publish's reader of lists.
+**Fix.** Both try the same endings of a name. No file stands for two names with different checksums.
 
-**Test.** `test_a_seal_heeds_a_list_with_longer_paths` is expected to fail.
+**Cost.** An outdated list with such names needs `--as-is` once, as any other does.
+
+**Test.** `SealTest.ReadsAListThatWasMadeFurtherUpAsAPublishDoes`, and two histories with longer paths in `test_saves.py`.

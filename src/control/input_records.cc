@@ -203,8 +203,10 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
   const auto position = static_cast<size_t>(&table - draft.tables.data());
   const InputRecord news =
       position < draft.terms.inputs.size() ? draft.terms.inputs[position] : InputRecord();
-  // Each change comes after the last, even one that goes back to an old save, or shares that one's seal.
-  int64_t made_ns = before.made_ns == 0 ? 0 : before.made_ns + 1;
+  // Each change comes after the last, also a predecessor's, even if it goes back to an old save or shares a
+  // seal.
+  const int64_t last_ns = std::max(before.made_ns, news.made_ns);
+  int64_t made_ns = last_ns == 0 ? 0 : last_ns + 1;
   for (const Part& part : std::views::values(draft.parts)) made_ns = std::max(made_ns, part.made_ns);
   return {.files = news.files ? news.files : before.files,
           .whole_listed = news.whole_listed.has_value() ? news.whole_listed : before.whole_listed,

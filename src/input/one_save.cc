@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 
 #include "input/markers.h"
 #include "input/not_data.h"
@@ -63,6 +64,34 @@ SaveSpan SavesOf(const std::set<fs::path>& files, const Seal& seal, const std::s
       span.first_written = std::min(span.first_written, sealed.written_in);
   }
   return span;
+}
+
+Status CheckNoneHasGone(const std::set<fs::path>& files, const fs::path& folder, bool at_any_depth,
+                        const std::map<fs::path, Seal>& seals, const std::set<std::string>& skip) {
+  const fs::path home = NormalPath(folder);
+  for (const Seal& seal : std::views::values(seals)) {
+    if (seal.gone.empty()) continue;
+    std::map<fs::path, int64_t> last_written;  // By partition.
+    for (const fs::path& file : files) {
+      const auto sealed = seal.files.find(NormalPath(file));
+      if (sealed == seal.files.end()) continue;
+      int64_t& last = last_written[PartitionOf(sealed->first, skip)];
+      last = std::max(last, sealed->second.written_in);
+    }
+    if (last_written.empty()) continue;
+    const int64_t last_of_all = std::ranges::max(std::views::values(last_written));
+    for (const auto& [gone, save] : seal.gone) {
+      if (at_any_depth ? !IsWithin(gone, home) : RealPath(gone.parent_path()) != RealPath(home)) continue;
+      const auto partition = last_written.find(PartitionOf(gone, skip));
+      if ((partition == last_written.end() ? last_of_all : partition->second) >= save) continue;
+      return Error(
+          Code::kInvalidArgument, gone,
+          " was in an earlier seal and is gone, though the files beside it were not written again. If "
+          "it was removed on purpose, seal the folder with --as-is, or give ",
+          SkipFlag(gone.filename().native()));
+    }
+  }
+  return {};
 }
 
 Status OneSaveCheck::AddTable(const std::set<fs::path>& files, const std::map<fs::path, Seal>& seals,

@@ -290,15 +290,13 @@ class SumChecker {
     const bool names_folder = folders_.contains(RealPath(subject));
     std::optional<fs::path> lost;
     const fs::path relative = entry.name.relative_path().lexically_normal();
-    for (auto first = relative.begin(); first != relative.end(); ++first) {
-      fs::path rest;
-      for (auto step = first; step != relative.end(); ++step) rest /= *step;
+    for (const fs::path& rest : EndingsOf(entry.name)) {
       if (names_folder && IsFile(subject / rest)) return CheckFound(record, subject / rest, entry, lost);
       const fs::path file = record.parent_path() / rest;
       const bool could_be_it = !lost || LiesInInput(file) || files_.contains(RealPath(file));
       if (could_be_it && IsFile(file)) return CheckFound(record, file, entry, lost);
       if (!lost && LiesInInput(file)) lost = file;
-      if (!lost && names_folder && InputExists(subject / *first)) lost = subject / rest;
+      if (!lost && names_folder && InputExists(subject / *rest.begin())) lost = subject / rest;
     }
     if (files_.contains(RealPath(subject))) return CheckDigest(record, subject, entry);
     if (lost || names_folder) return CheckDigest(record, lost.value_or(subject / relative), entry);

@@ -8,8 +8,12 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <cstdlib>
 #include <limits>
+#include <map>
+#include <ranges>
 #include <set>
+#include <utility>
 #include <vector>
 
 #include "base/bytes.h"
@@ -29,6 +33,8 @@ namespace fs = std::filesystem;
 
 // Readers pass such a name over, so one that a crash leaves stops nothing.
 constexpr std::string_view kUnfinishedSums = "._SHA256SUMS.";
+
+constexpr int64_t kCoarsestTimeNs = 2'000'000'000;  // Of FAT and zip.
 
 class Sealer {
  public:
@@ -70,9 +76,17 @@ class Sealer {
 
   static int64_t ModifiedNs(const SealedFile& file) { return file.times.value_or(FileStamp()).modified_ns; }
 
-  // An archive may cut a time to the second.
+  // An archive may cut a time to the second, or keep it as a double.
+  static bool HasTime(const SealedFile& file, int64_t time_ns) {
+    return std::abs(ModifiedNs(file) - time_ns) < 1000 ||
+           ModifiedNs(file) == time_ns - (time_ns % 1'000'000'000);
+  }
+
+  // A time that is earlier than any rounding explains is that of an older save, which was copied back.
   static bool WasWrittenAgain(const SealedFile& before, const SealedFile& now, int64_t listed_ns) {
-    return ModifiedNs(now) > (before.times ? ModifiedNs(before) : listed_ns);
+    const int64_t before_ns = before.times ? ModifiedNs(before) : listed_ns;
+    if (before.times && ModifiedNs(now) < before_ns - kCoarsestTimeNs) return true;
+    return ModifiedNs(now) > before_ns && !HasTime(now, before_ns);
   }
 
   void DateFiles() {
@@ -85,13 +99,13 @@ class Sealer {
     const Result<std::unique_ptr<InputFile>> opened = OpenInputFile(top_ / kSumsFile);
     if (!earlier.ok() || !opened.ok()) return {};
     const int64_t listed_ns = (*opened)->stamp().modified_ns;
+    if (!earlier->is_seal && !earlier->is_export) ShortenNames(*earlier);
     const bool has_news = HasNews(*earlier);
     if (!has_news || IsAnotherToolsList(*earlier)) SHEAF_TRY(CheckHasLostNothing(*earlier));
     SHEAF_TRY(CheckNoneIsDamaged(*earlier, listed_ns));
     if (earlier->files.size() < earlier->counted || !EndedASave(*earlier)) return {};
     if (earlier->save == 0) {
-      earlier->save = listed_ns;
-      for (auto& [name, file] : earlier->files) file.changed_in = file.written_in = listed_ns;
+      SetOnlySave(*earlier, listed_ns);
     } else {
       list_.first_save = earlier->first_save;
     }
@@ -99,24 +113,68 @@ class Sealer {
     DateFiles();
     for (auto& [name, file] : list_.files) {
       const auto found = earlier->files.find(name);
-      // Any other list may leave files out.
-      if (found == earlier->files.end() && !earlier->is_seal) file.changed_in = earlier->save;
       if (found == earlier->files.end() || found->second.digest != file.digest) continue;
       const SealedFile& before = found->second;
       file.changed_in = before.changed_in;
       if (!WasWrittenAgain(before, file, listed_ns)) file.written_in = before.written_in;
     }
     if (earlier->is_seal) LeaveLateMarkersUndated(*earlier, listed_ns);
-    if (has_news || listed_ns == earlier->modified_ns) return {};
-    // The new times are those of a copy, which must not mend a mixed save.
-    for (const fs::path& path : watch_.files()) {
-      const std::string name = path.lexically_relative(top_);
-      list_.files.at(name).written_in = earlier->files.at(name).written_in;
+    if (!has_news && listed_ns != earlier->modified_ns) {
+      // The new times are those of a copy, which must not mend a mixed save.
+      for (const fs::path& path : watch_.files()) {
+        const std::string name = path.lexically_relative(top_);
+        list_.files.at(name).written_in = earlier->files.at(name).written_in;
+      }
     }
+    NoteWhatHasGone(*earlier);
     return {};
   }
 
-  // It may be of this very save. One that has none of the files was made in another folder.
+  // Gives each file of a plain list the name under which a publish would find it. The name that loses the
+  // fewest steps has the first claim, so that no namesake stands in for a lost file.
+  void ShortenNames(SumsFile& plain) const {
+    std::map<std::string, SealedFile> left = std::exchange(plain.files, {});
+    for (size_t dropped = 0; !left.empty(); ++dropped) {
+      std::erase_if(left, [&](const auto& entry) {
+        const auto& [name, file] = entry;
+        const std::vector<fs::path> endings = EndingsOf(name);
+        if (dropped < endings.size()) {
+          return InputExists(top_ / endings[dropped]) &&
+                 plain.files.try_emplace(endings[dropped], file).first->second.digest == file.digest;
+        }
+        if (!endings.empty()) plain.files.try_emplace(endings[0], file);
+        return true;
+      });
+    }
+  }
+
+  // Only a publish knows whether it reads what lay beside them. For each folder, the last losses will do.
+  void NoteWhatHasGone(const SumsFile& earlier) {
+    std::map<fs::path, int64_t> first_written;  // By folder, at any depth.
+    for (const fs::path& path : watch_.files()) {
+      const int64_t save = list_.files.at(path.lexically_relative(top_)).written_in;
+      for (fs::path folder = path; folder != top_;) {
+        folder = folder.parent_path();
+        int64_t& first = first_written.try_emplace(folder, save).first->second;
+        first = std::min(first, save);
+      }
+    }
+    if (first_written.empty()) return;
+    std::map<fs::path, int64_t> last_loss;
+    const auto note = [&](const std::string& name, int64_t save) {
+      if (list_.files.contains(name) || CheckNotLost({}, top_ / name, {}).ok()) return;
+      fs::path folder = (top_ / name).parent_path();
+      while (!first_written.contains(folder) && folder.has_relative_path()) folder = folder.parent_path();
+      const auto first = first_written.find(folder);
+      if (first != first_written.end() && first->second < save &&
+          last_loss.try_emplace(folder, save).first->second <= save)
+        list_.gone[name] = save;
+    };
+    for (const std::string& name : std::views::keys(earlier.files)) note(name, list_.save);
+    for (const auto& [name, save] : earlier.gone) note(name, save);
+  }
+
+  // It may be of this very save. One that has none of the files is about others.
   bool IsAnotherToolsList(const SumsFile& earlier) const {
     const auto is_here = [this](const auto& file) { return list_.files.contains(file.first); };
     return !earlier.is_seal && !earlier.is_export && std::ranges::any_of(earlier.files, is_here);
@@ -137,8 +195,8 @@ class Sealer {
       const auto before = earlier.files.find(path.lexically_relative(top_));
       if (before == earlier.files.end()) continue;
       const SealedFile& now = list_.files.at(before->first);
-      const bool may_be_written = ModifiedNs(now) >= listed_ns ||
-                                  (before->second.times && ModifiedNs(now) != ModifiedNs(before->second));
+      const bool may_be_written =
+          ModifiedNs(now) >= listed_ns || (before->second.times && !HasTime(now, ModifiedNs(before->second)));
       if (strcasecmp(now.digest.c_str(), before->second.digest.c_str()) == 0 ||
           ((earlier.is_seal || earlier.is_export) && may_be_written))
         continue;

@@ -22,6 +22,19 @@ Names Below(Names names, const fs::path& step) {
 // How the names of all that is in a folder start.
 std::string PrefixOf(const fs::path& folder) { return folder / ""; }
 
+// By their names in that folder.
+template <class Value>
+std::map<fs::path, Value> EntriesIn(const std::map<std::string, Value>& all, const fs::path& folder,
+                                    bool at_any_depth) {
+  std::map<fs::path, Value> entries;
+  const std::string prefix = PrefixOf(folder);
+  for (auto each = all.lower_bound(prefix); each != all.end() && each->first.starts_with(prefix); ++each) {
+    const fs::path rest = each->first.substr(prefix.size());
+    if (at_any_depth || !rest.has_parent_path()) entries[rest] = each->second;
+  }
+  return entries;
+}
+
 class NameChecker {
  public:
   NameChecker(const std::set<fs::path>& found, const std::set<std::string>& skip)
@@ -58,6 +71,11 @@ class NameChecker {
       result_.seen.insert(real);
     } else if (!read->is_export) {
       return false;
+    }
+    if (read.ok() && read->is_seal && read->save == 0) {
+      // As a later seal would date it.
+      if (const auto opened = OpenInputFile(list); opened.ok())
+        SetOnlySave(*read, (*opened)->stamp().modified_ns);
     }
     lists_.emplace(real, std::move(read));
     return true;
@@ -129,16 +147,18 @@ class NameChecker {
   }
 
   Status Bind(const fs::path& sealed, const fs::path& name, const fs::path& folder, bool at_any_depth) {
-    const auto& files = lists_.at(sealed)->files;
-    const std::string prefix = PrefixOf(name);
-    for (auto each = files.lower_bound(prefix); each != files.end() && each->first.starts_with(prefix);
-         ++each) {
-      const fs::path rest = each->first.substr(prefix.size());
-      if (rest.has_parent_path() && !at_any_depth) continue;
-      result_.binding[sealed].files[folder / rest] = each->second;
-      if (std::ranges::none_of(rest.parent_path(),
-                               [&](const fs::path& step) { return MatchesAny(skip_, step); }))
-        SHEAF_TRY(CheckNotLost(sealed / kSumsFile, folder / rest, skip_));
+    const auto check = [&](const fs::path& rest) {
+      const auto is_skipped = [this](const fs::path& step) { return MatchesAny(skip_, step); };
+      if (std::ranges::any_of(rest.parent_path(), is_skipped)) return Status();
+      return CheckNotLost(sealed / kSumsFile, folder / rest, skip_);
+    };
+    Seal& seal = result_.binding[sealed];
+    for (const auto& [rest, file] : EntriesIn(lists_.at(sealed)->files, name, at_any_depth)) {
+      seal.files[folder / rest] = file;
+      SHEAF_TRY(check(rest));
+    }
+    for (const auto& [rest, save] : EntriesIn(lists_.at(sealed)->gone, name, at_any_depth)) {
+      if (!check(rest).ok()) seal.gone[folder / rest] = save;
     }
     return {};
   }

@@ -19,6 +19,7 @@ struct Seal {
   int64_t first_save = 0;                             // So is this.
   bool is_reused = false;                             // As in SaveSpan.
   std::map<std::filesystem::path, SealedFile> files;  // Whether or not they are read.
+  std::map<std::filesystem::path, int64_t> gone;  // As in SumsFile, but for those that the caller can spare.
   // The outermost files and folders of the input that it covers, and whether it lies above each, and not in
   // it.
   std::map<std::filesystem::path, bool> tops;

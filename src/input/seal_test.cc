@@ -6,6 +6,7 @@
 
 #include <future>
 
+#include "base/clock.h"
 #include "input/export_format.h"
 #include "input/test_files.h"
 #include "input/version_folder.h"
@@ -353,6 +354,87 @@ TEST_F(SealTest, DoesNotReplaceAListThatShowsALoss) {
   fs::remove_all(Path("b"));
   EXPECT_THAT(Seal(), HasSubstr("b/vectors.npy is missing"));
   EXPECT_EQ(SealAsIs(), "");
+}
+
+TEST_F(SealTest, NewsElsewhereHidesNoLossFromATableThatWasNotWritten) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(Seal(), "");
+  fs::remove(Path("a/ids.npy"));
+  for (const char* rows : {"ef", "gh"}) {
+    out_.Put("b/vectors.npy", PairsNpy(rows));
+    ASSERT_EQ(Seal(), "");
+    for (const char* path : {"", "a", "a/vectors.npy"})
+      EXPECT_THAT(Scan(path, {.only = {"a"}}), HasSubstr("a/ids.npy was in an earlier seal")) << path;
+    EXPECT_THAT(Scan(), HasSubstr("a/ids.npy was in an earlier seal"));
+    EXPECT_EQ(Scan("", {.only = {"b"}}), "");
+    EXPECT_EQ(Scan("", {.skip = {"ids.npy"}}), "");
+  }
+  out_.Put("a/vectors.npy", PairsNpy("ij"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan(), "");
+  EXPECT_THAT(List(), Not(HasSubstr("ids.npy")));
+}
+
+TEST_F(SealTest, ALostTableStopsOnlyAPublishOfAllTablesOfWhichNoneWasWritten) {
+  out_.Put("tables/t/vectors.npy", PairsNpy("ab")).Put("tables/u/vectors.npy", PairsNpy("cd"));
+  ASSERT_EQ(Seal(), "");
+  fs::remove_all(Path("tables/u"));
+  out_.Put("a/vectors.npy", PairsNpy("ef"));
+  ASSERT_EQ(Seal(), "");
+  for (const bool delta : {false, true})
+    EXPECT_THAT(Scan("tables", {.delta = delta}), HasSubstr("u/vectors.npy was in an earlier seal"));
+  EXPECT_EQ(Scan("tables", {.only = {"t"}}), "");
+  out_.Put("tables/v/vectors.npy", PairsNpy("gh"));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_EQ(Scan("tables"), "");
+}
+
+TEST_F(SealTest, CheckpointsThatComeAndGoStopNoFrozenTableAndDoNotPileUp) {
+  for (int step = 0; step < 4; ++step) {
+    fs::remove_all(Path(Cat("step", step - 1)));
+    fs::remove(Path(Cat("dense", step - 1, ".npy")));
+    out_.Put(Cat("step", step, "/dense.npy"), PairsNpy("ab")).Put(Cat("dense", step, ".npy"), PairsNpy("ab"));
+    ASSERT_EQ(Seal(), "");
+    EXPECT_EQ(Scan("", {.only = {"a"}, .skip = {"dense*", "step*"}}), "");
+    EXPECT_EQ(Scan("", {.skip = {"dense*", "step*"}}), "");
+  }
+  EXPECT_THAT(List(), Not(HasSubstr("step1")));
+}
+
+TEST_F(SealTest, AnArchiveThatRoundsTimesWritesNothingAndHidesNoDamage) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  const auto second = floor<std::chrono::seconds>(fs::last_write_time(Path("a/ids.npy"))) - 5s;
+  const auto restore = [&](const char* rows, std::chrono::nanoseconds time) {
+    out_.Put("a/vectors.npy", PairsNpy(rows));
+    fs::last_write_time(Path("a/vectors.npy"), second + time);
+  };
+  restore("ab", 5ms);
+  ASSERT_EQ(Seal(), "");
+  for (const std::chrono::nanoseconds time : {0ns, 5ms - 120ns, 5ms + 120ns}) {
+    restore("xy", time);
+    EXPECT_THAT(Seal(), HasSubstr("may be damaged")) << time.count();
+  }
+  restore("ab", 5ms + 120ns);
+  out_.Put("a/ids.npy", IdsNpy({8}));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("vectors.npy was in the folder's previous seal"));
+}
+
+TEST_F(SealTest, ReadsAListThatWasMadeFurtherUpAsAPublishDoes) {
+  out_.Put("a/ids.npy", IdsNpy({7})).Put("ids.npy", IdsNpy({8}));
+  ASSERT_EQ(SealAsIs(), "");
+  const SumsFile sealed = *ReadSumsFile(Path(""));
+  for (const char* above : {"/elsewhere/out/", "out/", "../"}) {
+    std::string plain;
+    for (const auto& [name, file] : sealed.files) plain += Cat(file.digest, "  ", above, name, "\n");
+    out_.Put("SHA256SUMS", plain).Put("a/vectors.npy", PairsNpy("xy"));
+    EXPECT_THAT(Seal(), HasSubstr("a/vectors.npy does not match")) << above;
+    out_.Put("SHA256SUMS", plain).Put("a/vectors.npy", PairsNpy("ab"));
+    fs::remove(Path("a/ids.npy"));
+    EXPECT_THAT(Seal(), HasSubstr("ids.npy is missing")) << above;
+    out_.Put("SHA256SUMS", plain).Put("a/ids.npy", IdsNpy({7}));
+    EXPECT_EQ(Seal(), "") << above;
+  }
 }
 
 TEST_F(SealTest, NoUnreadNamesakeStandsInForALostFileInAnyList) {

@@ -25,10 +25,6 @@ bool SpeaksForWholeTable(const fs::path& list, const TableSource& table) {
   return NormalPath(table.path).filename() == table.name && home.parent_path() == place;
 }
 
-bool IsWithin(const fs::path& path, const fs::path& folder) {
-  return std::ranges::mismatch(folder, path).in1 == folder.end();
-}
-
 template <class Listed>
 bool HasAll(const Listed& listed, const std::set<fs::path>& files) {
   return std::ranges::all_of(files, [&](const fs::path& file) { return listed.contains(NormalPath(file)); });

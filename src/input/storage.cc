@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "base/file.h"
@@ -165,6 +166,10 @@ bool InputExists(const fs::path& path) { return StorageOf(path).IsFolder(path).o
 bool InputIsFile(const fs::path& path) {
   const Result<bool> is_folder = StorageOf(path).IsFolder(path);
   return !is_folder.ok() || !*is_folder;
+}
+
+bool IsWithin(const fs::path& path, const fs::path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
 fs::path NormalPath(const fs::path& path) {

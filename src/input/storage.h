@@ -96,6 +96,8 @@ bool InputIsFile(const std::filesystem::path& path);
 std::filesystem::path NormalPath(const std::filesystem::path& path);
 // The same with every link followed, so that one file has one name.
 std::filesystem::path RealPath(const std::filesystem::path& path);
+// By their spelling alone. A folder is within itself.
+bool IsWithin(const std::filesystem::path& path, const std::filesystem::path& folder);
 Status ChangedWhileRead(const std::filesystem::path& path);
 
 }  // namespace sheaf

@@ -17,6 +17,8 @@ constexpr std::string_view kSave = "# Sheaf save: ";
 constexpr std::string_view kTimes = "# Sheaf times: ";
 // For a file that is no news in this save, `changed_in` and `written_in`.
 constexpr std::string_view kKept = "# Sheaf kept: ";
+// The save that found it gone.
+constexpr std::string_view kGone = "# Sheaf gone: ";
 constexpr std::string_view kEmptyFolder = "# Sheaf empty folder: ";
 
 std::string NameIn(const std::string& comment) {
@@ -48,6 +50,15 @@ std::optional<SumsLine> ParseSumsLine(std::string line) {
   return SumsLine{digest, line.substr(open + 1, close - open - 1)};
 }
 
+std::vector<fs::path> EndingsOf(const fs::path& name) {
+  std::vector<fs::path> endings;
+  for (const fs::path& step : name.relative_path().lexically_normal()) {
+    endings.emplace_back();
+    for (fs::path& ending : endings) ending /= step;
+  }
+  return endings;
+}
+
 Result<SumsFile> ReadSumsFile(const fs::path& folder) {
   SHEAF_ASSIGN(std::string text, ReadInputText(folder / kSumsFile, kMaxListBytes));
   std::ranges::replace(text, '\r', '\n');
@@ -70,6 +81,8 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
     } else if (line.starts_with(kKept)) {
       auto& [changed_in, written_in] = kept[NameIn(line)];
       std::istringstream(line.substr(kKept.size())) >> changed_in >> written_in;
+    } else if (line.starts_with(kGone)) {
+      std::istringstream(line.substr(kGone.size())) >> list.gone[NameIn(line)];
     } else if (line.starts_with(kEmptyFolder)) {
       list.empty_folders.insert(NameIn(line));
     } else if (const auto entry = line.starts_with('#') ? std::nullopt : ParseSumsLine(line)) {
@@ -87,11 +100,17 @@ Result<SumsFile> ReadSumsFile(const fs::path& folder) {
   return list;
 }
 
+void SetOnlySave(SumsFile& list, int64_t save) {
+  list.first_save = list.save = save;
+  for (auto& [name, file] : list.files) file.changed_in = file.written_in = save;
+}
+
 // The comments come first, so that a cut which loses one also loses files that are counted.
 std::string SumsText(const SumsFile& list, std::string_view title) {
   std::string text = Cat(title, kSumsCount, list.files.size(), "\n");
   if (list.save != 0) text += Cat(kSave, list.save, " ", list.modified_ns, " ", list.first_save, "\n");
   for (const std::string& name : list.empty_folders) text += Cat(kEmptyFolder, "./", name, "\n");
+  for (const auto& [name, save] : list.gone) text += Cat(kGone, save, " ./", name, "\n");
   for (const auto& [name, file] : list.files) {
     if (const std::optional<FileStamp>& times = file.times)
       text +=

@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "input/storage.h"
@@ -31,6 +32,10 @@ struct SumsLine {
 
 // "DIGEST  NAME", "DIGEST *NAME", "DIGEST", or "SHA256 (NAME) = DIGEST".
 std::optional<SumsLine> ParseSumsLine(std::string line);
+
+// What a name in a plain list may mean, if that was made further up: the name less none, one or more of its
+// leading steps.
+std::vector<std::filesystem::path> EndingsOf(const std::filesystem::path& name);
 
 // By its length, since SHA*SUMS may be any of them. Null if it is no digest.
 const EVP_MD* AlgorithmOf(std::string_view digest);
@@ -57,10 +62,15 @@ struct SumsFile {
   bool is_reused = false;  // In a list that was read: an earlier save was the last to write some file.
   std::map<std::string, SealedFile> files;
   std::set<std::string> empty_folders;
+  // Files of earlier seals, each with the save that found it gone, while older files lie beside them.
+  std::map<std::string, int64_t> gone;
 };
 
 // The folder's kSumsFile.
 Result<SumsFile> ReadSumsFile(const std::filesystem::path& folder);
+
+// For a list that names no save, as those of release 0.1.0: all its files are of one, which ended then.
+void SetOnlySave(SumsFile& list, int64_t save);
 
 // `title` is empty, or lines of comment.
 std::string SumsText(const SumsFile& list, std::string_view title);

@@ -145,10 +145,11 @@ Status PartUpload::WriteInput(const Input& input) {
   return Latch(input.watch.Check());
 }
 
-// Sealed rows date from their first seal, since a queue of saves may be sent much later.
+// Sealed rows date from their first seal, since a queue of saves may be sent much later. A table with
+// no rows and no seal leaves the date to the others.
 void PartUpload::NoteWhenMade(const Input& input) {
   for (const InputTable& table : input.tables) {
-    int64_t made_ns = began_ns_;
+    int64_t made_ns = table.rows > 0 ? began_ns_ : 0;
     if (table.files && !table.files->saves.empty())
       made_ns = std::ranges::min(table.files->saves, {}, &SaveSpan::last_changed).last_changed;
     part_.made_ns = std::max(part_.made_ns, made_ns);
@@ -189,7 +190,9 @@ Status PartUpload::Finish() {
   SHEAF_TRY(Latch(uploader_->Finish()));
   SHEAF_TRY(Latch(Poll()));
   TallySent();
-  if (part_.made_ns == 0) part_.made_ns = began_ns_;
+  // An empty part leaves the date to the others.
+  if (part_.made_ns == 0 && (part_.upserts + part_.deletes > 0 || draft_.part_count == 1))
+    part_.made_ns = began_ns_;
   FinishPart request{.draft = {.id = draft_.id, .key = draft_.key},
                      .number = number_,
                      .part = part_,

@@ -4,6 +4,7 @@ import contextlib
 import io
 import itertools
 import os
+import shutil
 import time
 from collections.abc import Callable, Iterator
 from hashlib import sha256
@@ -18,7 +19,7 @@ import pytest
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import SHEAF, Cluster, run, running_cluster
-from tests.interfaces.test_saves import RANKS, Job, Send
+from tests.interfaces.test_saves import RANKS, Job, Send, through_tar
 from tests.scenarios.support import new_rows, save
 
 
@@ -139,27 +140,59 @@ def test_a_rank_that_kept_its_own_sealed_folder_is_refused(shared: Cluster, tmp_
     must_hold(job.send(Send(RANKS, by_draft=True)), "rows of two saves")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a seal seeks losses only if nothing is new")
-def test_a_seal_hides_no_lost_file_beside_a_new_one(shared: Cluster, tmp_path: Path) -> None:
-    job = Job(shared, tmp_path)
-    job.rebuild()
-    job.write("delta/t", 1)
-    np.save(deleted := tmp_path / "delta/t/deleted.npy", [1])
-    job.date(str(deleted))
-    job.seal()
-    deleted.unlink()
-    job.write_dense()
-    must_hold(job.end(Send(("delta",), delta=True)), "half of a delta")
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals two machines' folders")
+def test_a_draft_is_refused_if_its_folder_is_emptied_between_the_parts(
+    shared: Cluster, tmp_path: Path
+) -> None:
+    job, values = Job(shared, tmp_path / "out"), itertools.count()
+
+    def save_anew() -> None:
+        shutil.rmtree(job.out, ignore_errors=True)
+        value = next(values)
+        for rank in range(2):
+            job.write(f"rank{rank}/t", value, rank)
+        job.seal()
+
+    save_anew()
+    must_hold(job.send(Send(RANKS, by_draft=True, after_part=save_anew)), "rows of two saves")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a seal matches a list's names exactly")
-def test_a_seal_heeds_a_list_with_longer_paths(shared: Cluster, tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a save over a copied folder")
+def test_a_torn_save_over_a_copy_without_its_times_is_refused(shared: Cluster, tmp_path: Path) -> None:
     job = Job(shared, tmp_path)
     job.write("t", 1)
-    job.write_list(*map(str, tmp_path.glob("t/*")))
-    job.write("t", 2, only="vectors")
-    assert job.send(Send())
-    must_hold(job.end(Send()), "a damaged row")
+    job.seal()
+    for name in "SHA256SUMS", "t/vectors.npy":
+        job.date(name)
+    job.write("t", 2, 1, only="ids")
+    must_hold(job.end(Send()), "an old row under a new ID")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="unsealed files are known by their inodes")
+def test_an_unsealed_leftover_delta_from_an_archive_undoes_no_rebuild(
+    shared: Cluster, tmp_path: Path
+) -> None:
+    job = Job(shared, tmp_path / "out")
+    job.rebuild()
+    job.write("t", 1)
+    (job.out / "_SUCCESS").touch()
+    assert not job.send(Send(delta=True))
+    job.rebuild()
+    through_tar(job)
+    (job.out / "_SUCCESS").touch()
+    must_hold(job.send(Send(delta=True)), "an old row replaced a newer one")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the flag makes all files one save")
+def test_a_queue_outlasts_a_seal_as_is(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    job.rebuild()
+    for number in range(4):
+        job.write(f"{number}/t", number)
+        sheaf.seal(job.out, as_is=number == 2)
+    must_hold(
+        not any(job.send(Send((folder,), delta=True)) for folder in "0123"), "a sound delta was refused"
+    )
 
 
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:

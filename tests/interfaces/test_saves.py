@@ -14,10 +14,12 @@ from hashlib import sha256
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import sheaf
-from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster
+from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
 
 KEYS = itertools.count()
 RANKS = ("rank0", "rank1")
@@ -392,6 +394,152 @@ def a_deltas_table_after_such_a_list(job: Job) -> Send:
     job.write_list("u/ids.npy", "u/vectors.npy")
     job.write("t", 2)
     return Send(delta=True)
+
+
+@doubtful("--as-is")
+def other_bytes_than_a_list_with_longer_paths_has(job: Job) -> Send:
+    job.write("t", 1)
+    job.write_list(*map(str, job.out.glob("t/*")))
+    job.write("t", 2, only="vectors")
+    assert job.send(Send())
+    return Send()
+
+
+@sound
+def an_older_step_that_is_copied_back_with_its_times(job: Job) -> Send:
+    job.write("../best/t", 1)
+    job.wait(60)
+    job.write("t", 2)
+    job.seal()
+    shutil.copytree(job.out / "../best", job.out, dirs_exist_ok=True)
+    job.rows["t", 0] = 1
+    return Send()
+
+
+@sound
+def a_list_with_longer_paths(job: Job) -> Send:
+    job.write("t", 1)
+    job.write_list(*map(str, job.out.glob("t/*")))
+    job.out = job.out.rename(job.out.with_name("moved"))
+    return Send()
+
+
+def add_unlisted_part(after_the_list: bool) -> None:
+    def history(job: Job) -> Send:
+        for step in ("part", "list", "other") if after_the_list else ("other", "part", "list"):
+            if step == "list":
+                job.write_list("t/ids-0.npy", "t/vectors-0.npy")
+            else:
+                job.write("t", 1, number := int(step == "other"), part=f"-{number}")
+        return Send()
+
+    DOUBTFUL[f"a part from {'after' if after_the_list else 'before'} such a list"] = history, ("--as-is",)
+
+
+add_unlisted_part(after_the_list=False)
+add_unlisted_part(after_the_list=True)
+
+
+@doubtful("--as-is", "--skip deleted.npy")
+def a_deltas_lost_deletes_beside_new_weights(job: Job) -> Send:
+    job.rebuild()
+    job.write("delta/t", 1)
+    np.save(deleted := job.out / "delta/t/deleted.npy", [1])
+    job.date(str(deleted))
+    job.seal()
+    deleted.unlink()
+    job.write_dense()
+    return Send(("delta",), delta=True)
+
+
+@sound
+def a_queue_whose_sent_deltas_are_removed(job: Job) -> Send:
+    job.rebuild()
+    for number in range(2):
+        job.write(f"deltas/{number}/t", number)
+        job.seal()
+    assert not job.send(Send(("deltas/0",), delta=True))
+    shutil.rmtree(job.out / "deltas/0")
+    job.write_dense()
+    return Send(("deltas/1",), delta=True)
+
+
+@sound
+def a_queue_behind_a_draft_with_an_empty_part(job: Job) -> Send:
+    job.rebuild()
+    for number in range(2):
+        job.write(f"{number}/t", number)
+        job.seal()
+    job.write_dense()
+    draft = sheaf.Draft(job.cluster, {"t": sheaf.Patch()}, key=job.model, parts=2, model=job.model)
+    assert not job.command("draft", "write", "--key", job.model, "--part", 0, job.out / "0")
+    with draft.part(1):
+        pass
+    draft.commit()
+    return Send(("1",), delta=True)
+
+
+@sound
+def a_queue_behind_parquet_with_another_tables_deletes(job: Job) -> Send:
+    job.rebuild()
+    (first := job.out / "0/t").mkdir(parents=True)
+    pq.write_table(pa.table({"id": [0], "vector": [np.ones(4, np.float32)]}), first / "part-0.parquet")
+    job.seal()
+    job.write("1/t", 2)
+    job.seal()
+    job.write_dense()
+    sheaf.publish(
+        job.cluster, {"t": sheaf.ParquetTable(first)}, delta=True, deleted={"u": [0]}, model=job.model
+    )
+    return Send(("1",), delta=True)
+
+
+@sound
+def a_queue_that_the_first_release_sealed(job: Job) -> Send:
+    job.rebuild()
+    for number in range(2):
+        job.write(f"{number}/t", number)
+        job.seal(str(number))
+        lines = (sums := job.out / f"{number}/SHA256SUMS").read_text().splitlines(keepends=True)
+        sums.write_text("".join([lines[0], *(line for line in lines if not line.startswith("#"))]))
+        os.utime(sums, ns=(time.time_ns(),) * 2)
+    assert not job.send(Send(("0",), delta=True))
+    job.out /= "1"
+    return Send(delta=True)
+
+
+@doubtful("--skip '*:time'")
+def a_drafts_delta_after_a_rebuild_under_a_new_name(job: Job) -> Send:
+    job.rebuild()
+    job.write("../whole/t", 1)
+    job.seal("../whole")
+    job.write("delta/t", 2)
+    job.seal()
+    how = Send(("delta",), delta=True, by_draft=True)
+    assert not job.send(how)
+    job.write_dense()
+    job.model, like = f"next{job.model}", job.model
+    assert not job.send(Send(("../whole",)), "--like", like)
+    return how
+
+
+def through_tar(job: Job) -> None:
+    """Into another folder, with its times cut to the second."""
+    restored = job.out.with_name("restored")
+    restored.mkdir()
+    run("tar", "-C", job.out, "-cf", archive := job.out.with_name("out.tar"), ".")
+    run("tar", "-C", restored, "-xf", archive)
+    job.out = restored
+
+
+@doubtful("--skip '*:time'")
+def a_sent_delta_that_came_back_from_tar(job: Job) -> Send:
+    def between(job: Job, how: Send) -> None:
+        assert not job.send(how)
+        job.rebuild()
+        through_tar(job)
+
+    return delta_sealed_again(job, Send(("delta",), delta=True), between)
 
 
 @pytest.mark.parametrize("name", SOUND)
