@@ -15,7 +15,7 @@ No answer was wrong, and no unmarked one was stale outside a restore in progress
 ## Flags that nobody has explained
 
 - One gRPC lookup with 3 s got no reply from a healthy router, just after its caller had been idle. A request to reconnect was suspected, and lost none of 25,000 calls.
-- A router marked `ListModels` for 0.2 s during a slow `drop-model`, in two runs.
+- A router marked `ListModels` for 0.2 s during a slow `drop-model`, in two runs. That was [traced later](bugs/dropped-model-marks-model-list.md).
 - Three publishes with 2 s of patience failed while "the nodes are reserving memory". That was probably the load.
 
 ## Other testers' leads of the same day

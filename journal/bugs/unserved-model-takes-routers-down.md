@@ -2,7 +2,8 @@
 
 **Found by** a model tester, who attacked [the fix](new-model-gets-idle-routers-killed.md) that refuses such a model. Before it, the router was killed.
 
-**Fixed.** Plain connections were charged as if they had TLS, so the refusal came at a third of the memory. After a restart the models got their room by name, and the oldest lost it: they now go by age.
+**Fixed.** Plain connections were charged as if they had TLS, so the refusal came at a third of the memory. After a restart the models got their room by name, and the oldest lost it.
+Our fix took them by serial, which a second tester found to be random, and our test had counted its serials up. A router's view now has an appended list of the models by age.
 By reading, a list of models left the unserved one out with no mark. It is now marked.
 
 **Publishes waited.** Such a router reported no version at all, so it met no lease's terms, and every publish waited 15 s for it. It now reports the models that it serves.

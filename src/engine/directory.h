@@ -75,6 +75,7 @@ class Directory final : public ViewSource {
   void Seek() override;
   void SeekAnyVersion() override;
   Status KeepModel(uint32_t serial) override;
+  uint32_t kept_model() const { return model_serial_; }
   void FindNodes() override;
   const Currency& currency() const override { return currency_; }
   // It has a version's moment before view() shows the version.

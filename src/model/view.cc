@@ -63,11 +63,16 @@ void View::HoldAfter(uint64_t number) {
   std::erase_if(versions, [&](const VersionView& version) { return NumberOf(version) > last; });
 }
 
+void View::HideOtherModels() {
+  models.clear();
+  serials_by_age.clear();
+}
+
 View View::OfAbsentModel(std::string name) const {
   View view = *this;
   view.model = std::move(name);
   view.model_serial = kDefaultModel;
-  view.models.clear();
+  view.HideOtherModels();
   view.served.clear();
   view.first = 0;
   if (coming) view.others.push_back(NumberOf(*std::exchange(view.coming, std::nullopt)));

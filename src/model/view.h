@@ -65,11 +65,12 @@ struct View {
   std::map<std::string, uint32_t> models;  // only for routers: the serial of each but the default
   // The last few numbers that have been current in the model, or are coming, in order. Some may have retired.
   std::vector<uint64_t> served;
-  uint64_t first = 0;                   // the number of a named model's first version; 0 if it is not known
-  std::vector<Uid> ancestors;           // as in ClusterId
-  std::optional<uint32_t> predecessor;  // the serial of the model whose hot lists it starts with
+  uint64_t first = 0;                    // the number of a named model's first version; 0 if it is not known
+  std::vector<Uid> ancestors;            // as in ClusterId
+  std::optional<uint32_t> predecessor;   // the serial of the model whose hot lists it starts with
+  std::vector<uint32_t> serials_by_age;  // of `models`, the oldest first; none from an earlier release
   SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming, model, model_serial, held,
-               others, published, released, models, served, first, ancestors, predecessor)
+               others, published, released, models, served, first, ancestors, predecessor, serials_by_age)
 
   ClusterId cluster_id() const { return {{}, cluster, ancestors}; }
 
@@ -89,6 +90,8 @@ struct View {
   // first version stays, since it has no cache to lose. So does the next one, if the one before it has
   // retired.
   void HoldAfter(uint64_t number);
+  // For a reader that may lack the rights to them.
+  void HideOtherModels();
   // What the same catalog shows of a model that does not exist.
   View OfAbsentModel(std::string name) const;
   // The lowest level whose readers can decode it.

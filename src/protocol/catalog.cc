@@ -247,9 +247,13 @@ View MakeView(const Catalog& catalog, const GetViewRequest& request) {
   view.predecessor = catalog.Model(request.model).predecessor;
   view.served = ServedLately(catalog, request.model);
   view.published = view.released = catalog.stamp.published;
+  std::set<std::pair<uint64_t, uint32_t>> by_age;
   for (const auto& [name, model] : catalog.models) {
-    if (request.lists_models && catalog.HasModel(name)) view.models.emplace(name, model.serial);
+    if (!request.lists_models || !catalog.HasModel(name)) continue;
+    view.models.emplace(name, model.serial);
+    by_age.emplace(model.first, model.serial);
   }
+  for (const auto& [first, serial] : by_age) view.serials_by_age.push_back(serial);
   view.cluster = catalog.stamp.cluster;
   view.ancestors = catalog.ancestors;
   view.revision = catalog.stamp.view_revision();

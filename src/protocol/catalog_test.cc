@@ -115,6 +115,16 @@ TEST(Catalog, MakesAViewThatNamesTheSameHolders) {
   EXPECT_EQ(view.nodes[view.versions[0].holders[0][1]].name, "new");
 }
 
+TEST(Catalog, TellsOnlyRoutersWhichModelsAreOldest) {
+  Catalog catalog = OneVersion();
+  catalog.models["young"] = {.serial = 1, .first = 9};
+  catalog.models["old"] = {.serial = 2, .first = 8};
+  GetViewRequest request;
+  EXPECT_TRUE(MakeView(catalog, request).serials_by_age.empty());
+  request.lists_models = true;
+  EXPECT_EQ(MakeView(catalog, request).serials_by_age, (std::vector<uint32_t>{2, 1}));
+}
+
 TEST(Catalog, RefusesAnotherFormatAndDanglingNames) {
   Catalog catalog = OneVersion();
   ASSERT_TRUE(catalog.Validate().ok());

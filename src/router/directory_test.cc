@@ -174,6 +174,30 @@ TEST_F(DirectoryTest, ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds) {
   }
 }
 
+TEST_F(DirectoryTest, AnEngineThatHearsOfItsDropFirstIsNotStartedAgain) {
+  View listing = ViewOf(kDefaultModelName, kDefaultModel, 2, 2);
+  listing.models["old"] = 1;
+  node_.SetView(listing);
+  node_.SetNamedView(ViewOf("old", 1, 2, 2));
+  const auto models = *ServedModels::Start({.cluster = {.seeds = {node_.address()}}, .router_name = "router"},
+                                           Security::Insecure({.role = Role::kRouter}));
+  ASSERT_TRUE(models->default_model().engine.directory().Sync(60s).ok());
+  models->Follow();
+  ASSERT_TRUE(models->With(1, [&](ServedModel& model) {
+    Directory& directory = model.engine.directory();
+    ASSERT_TRUE(directory.Sync(60s).ok());
+    View dropped = ViewOf("old", kDefaultModel, 2, 2);
+    ++dropped.revision.sequence;
+    node_.SetNamedView(dropped);
+    for (const Time give_up = Now() + 60s; directory.outage().ok(); std::this_thread::sleep_for(5ms)) {
+      ASSERT_LT(Now(), give_up);
+      directory.Refresh();
+    }
+    node_.refuses_views = true;
+  }));
+  EXPECT_EQ(models->Follow().version, 2);
+}
+
 // The router may have told the leader of version 5 while the model had no engine.
 TEST_F(DirectoryTest, ALeaseSpeaksForALateEngineOnlyOnceItHasCaughtUp) {
   View listing = ViewOf("default", 0, 5, 5);

@@ -19,6 +19,14 @@ constexpr double kTrafficKeptEachSecond = 0.8;
 constexpr double kLeastShareChange = 0.1;
 constexpr double kLeastShare = 0.005;
 
+std::vector<std::pair<std::string, uint32_t>> ModelsByAge(const View& view) {
+  std::vector<std::pair<std::string, uint32_t>> models(view.models.begin(), view.models.end());
+  std::ranges::sort(models, {}, [&](const auto& model) {
+    return std::pair(std::ranges::find(view.serials_by_age, model.second), model.second);
+  });
+  return models;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<ServedModel>> ServedModel::Start(const EngineOptions& options,
@@ -90,7 +98,10 @@ void ServedModels::Match(const View& view) {
   for (size_t i = named_.size(); i-- > 0;) {
     const auto listed = view.models.find(named_[i]->name);
     // An engine whose first view was an old one may have taken an earlier model of the name for its own.
-    const bool is_lost = named_[i]->engine.directory().outage().code() == Code::kNotFound;
+    // One that has only heard of the drop before this view has is kept, lest it be started again.
+    const Directory& directory = named_[i]->engine.directory();
+    const bool is_lost =
+        directory.outage().code() == Code::kNotFound && directory.kept_model() != named_[i]->serial;
     if (is_same_cluster && listed != view.models.end() && listed->second == named_[i]->serial && !is_lost)
       continue;
     if (is_lost) matched_through_ = 0;
@@ -107,9 +118,7 @@ void ServedModels::Match(const View& view) {
     malloc_trim(0);  // The next model's threads use little of the heap that it leaves.
   }
   // The oldest first, so that a restart leaves each the room that it had.
-  std::map<uint32_t, std::string> by_age;
-  for (const auto& [name, serial] : view.models) by_age.emplace(serial, name);
-  for (const auto& [serial, name] : by_age) {
+  for (const auto& [name, serial] : ModelsByAge(view)) {
     if (std::ranges::count(named_, serial, &ServedModel::serial) > 0 || Now() < retry_at_) continue;
     Result<std::unique_ptr<ServedModel>> model = StartNamed(name, serial);
     if (!model.ok()) {
@@ -226,8 +235,7 @@ Result<Bytes> ServedModels::AnswerView(const GetViewRequest& request) {
       return void(reply = Encode(GetViewReply{.view = *view, .cut_overs = cut_overs}));
     if (model.encoded_view.first != view) {
       View shown = *view;
-      // The reader may lack the rights to them.
-      shown.models.clear();
+      shown.HideOtherModels();
       model.encoded_view = {view, EncodedView(shown)};
     }
     reply = model.encoded_view.second->Answer(request, cut_overs);

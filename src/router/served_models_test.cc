@@ -20,7 +20,7 @@ bool IsListMarked(Router& router) {
 class SmallRouterTest : public testing::Test {
  protected:
   SmallRouterTest() {
-    for (uint32_t serial = 1; serial <= 8; ++serial) cluster_.ListModel(Cat("m", 9 - serial), serial);
+    for (uint32_t serial = 8; serial > 0; --serial) cluster_.ListModel(Cat("m", serial), serial);
   }
 
   std::unique_ptr<ServedModels> StartModels() const {
@@ -49,7 +49,7 @@ TEST_F(SmallRouterTest, NoModelStartsWhileOtherThingsFillTheMemory) {
   const std::unique_ptr<ServedModels> models = StartModels();
   const TestMemoryLimit limit(1024, /*used_mebibytes=*/1000);
   models->Follow();
-  EXPECT_FALSE(models->With(1, [](ServedModel&) {}));
+  EXPECT_FALSE(models->With(8, [](ServedModel&) {}));
 }
 
 TEST_F(SmallRouterTest, AListThatLacksAnUnservedModelIsMarked) {
@@ -83,7 +83,7 @@ TEST_F(SmallRouterTest, AnUnservedModelHoldsUpNoPublish) {
   const TestMemoryLimit limit(1);
   for (const Time give_up = Now() + 20s; models->Follow().version != 1; std::this_thread::sleep_for(5ms))
     ASSERT_LT(Now(), give_up);
-  EXPECT_FALSE(models->With(1, [](ServedModel&) {}));
+  EXPECT_FALSE(models->With(8, [](ServedModel&) {}));
 }
 
 TEST(EngineRoom, CachesGiveWayToEnginesAndConnections) {

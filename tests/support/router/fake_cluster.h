@@ -179,8 +179,8 @@ class FakeCluster {
 
   // Nodes only list it, and have no view of it.
   void ListModel(const std::string& name, std::optional<uint32_t> serial) {
-    view_.models.erase(name);
-    if (serial) view_.models[name] = *serial;
+    if (const auto old = view_.models.extract(name)) std::erase(view_.serials_by_age, old.mapped());
+    if (serial) view_.serials_by_age.push_back(view_.models[name] = *serial);
     Announce();
   }
 
