@@ -8,6 +8,6 @@
 
 **Cost.** A connection counts for the 64 KiB of a gRPC one, though a native one takes 23. So the tester's router now has no cache. One of 2 GiB keeps its whole half up to about 7,000 connections.
 
-**Not traced.** With few connections the same router peaked at 215 MiB in a cut-over, where its caches should stay within 128.
+With few connections the same router peaked at 215 MiB in a cut-over, which was [another bug](router-holds-many-caches.md).
 
 **Test.** `CachesGiveWayToEnginesAndConnections`. The tester's script failed without the fix, and passes.

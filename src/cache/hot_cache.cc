@@ -1,5 +1,7 @@
 #include "cache/hot_cache.h"
 
+#include <set>
+
 namespace sheaf {
 
 HotCache::HotCache(const Uid& version, std::vector<Parts> parts, float hit_share)
@@ -21,6 +23,18 @@ size_t HotCache::memory_bytes() const {
   size_t bytes = 0;
   for (const auto& [large, small] : parts_)
     bytes += (large ? large->memory_bytes() : 0) + (small ? small->memory_bytes() : 0);
+  return bytes;
+}
+
+size_t HotCache::MemoryBytesOf(std::span<const std::shared_ptr<const HotCache>> caches) {
+  std::set<const CachedRows*> counted = {nullptr};
+  size_t bytes = 0;
+  for (const auto& cache : caches) {
+    for (const auto& [large, small] : cache->parts_) {
+      for (const CachedRows* rows : {large.get(), small.get()})
+        bytes += counted.insert(rows).second ? rows->memory_bytes() : 0;
+    }
+  }
   return bytes;
 }
 

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "cache/cached_rows.h"
@@ -33,6 +34,8 @@ class HotCache {
   const Parts& parts(uint32_t table) const { return parts_[table]; }
   std::optional<CachedRows::Entry> Find(uint32_t table, uint64_t id) const;
   size_t memory_bytes() const;
+  // Of all of them, with each shared part counted once.
+  static size_t MemoryBytesOf(std::span<const std::shared_ptr<const HotCache>> caches);
 
  private:
   Uid version_;

@@ -32,6 +32,13 @@ Status CheckModel(const Routes& routes, const PendingLookup& lookup) {
                ": if one of that name was dropped, connect again with min_version 0 to read the new one");
 }
 
+// The end of this engine's model does not show that no other has the name by now.
+Status OutageFor(const PendingLookup& lookup, const Status& outage) {
+  if (!lookup.names_model || outage.code() != Code::kNotFound) return outage;
+  return {Code::kUnavailable,
+          "the model was dropped, and the router has yet to learn whether another has its name"};
+}
+
 // A lookup that has waited for its version, or stepped aside, counts for nothing in the queue's limit. A few
 // have waited enough, and start at once.
 bool HasRoom(const PendingLookup& lookup, const VersionRoutes& version, size_t& woken_bytes) {
@@ -77,7 +84,8 @@ void BatchRunner::Start(Lookups lookups, Time now) {
     PendingLookup& lookup = lookups.front();
     const VersionPtr version = routes_->VersionFor(lookup);
     if (!routes_->outage.ok()) {
-      Answer(std::move(lookup), FailedAnswer(routes_->outage));
+      AnswerPtr answer = FailedAnswer(OutageFor(lookup, routes_->outage));
+      Answer(std::move(lookup), std::move(answer));
     } else if (lookup.cancelled()) {
       AnswerPtr answer = CancelledAnswer(lookup);
       Answer(std::move(lookup), std::move(answer));

@@ -88,6 +88,10 @@ class BatchRunnerTest : public testing::Test,
     runner_->SetRoutes(std::make_shared<const Routes>(routes_), now_);
     Advance();
   }
+  void ShowOutage(Status outage) {
+    routes_.outage = std::move(outage);
+    ShowView();
+  }
 
   void CacheIdZero() {
     const Manifest& manifest = view_.versions.back().manifest;
@@ -1957,6 +1961,17 @@ TEST_F(CutOffNodeTest, ItsReplyToAHedgeDoesNotEndAQuestion) {
   EXPECT_EQ(asked.code(), std::nullopt);
   Answer(question);
   EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(BatchRunnerTest, ACallerThatNamesADroppedModelIsToldToRetrySinceItMayHaveASuccessor) {
+  Begin(LookupPath::kDirect);
+  const Asked& bound = Ask("wide", 1, {.deadline = 1s});
+  const Asked& named = Ask("wide", 1, {.deadline = 1s});
+  ready_.back().names_model = true;
+  Go();
+  ShowOutage({Code::kNotFound, "the model was dropped"});
+  EXPECT_EQ(bound.code(), Code::kNotFound);
+  EXPECT_EQ(named.code(), Code::kUnavailable);
 }
 
 // Holders that change

@@ -17,6 +17,7 @@ constexpr uint64_t kMostBytesForSurges = uint64_t{4} << 20;
 constexpr size_t kLotBytes = size_t{8} << 20;
 // Making a cache this large leaves the heap with tens of megabytes to spare.
 constexpr uint64_t kTrimsHeapFromBytes = uint64_t{128} << 20;
+constexpr uint64_t kUncountedBytes = uint64_t{1} << 20;  // so that a tiny cache never waits
 constexpr Duration kLongestFill = 10s;
 constexpr Duration kOlderCacheLife = 3s;
 constexpr Duration kSweepInterval = 50ms;
@@ -192,6 +193,20 @@ void CacheKeeper::DropParts() {
   CutOver();
 }
 
+bool CacheKeeper::HoldsAtMost(uint64_t copies) const {
+  if (replaced_.empty()) return true;
+  bool holds = false;
+  RunsWithinMemory([&] {
+    Caches all = replaced_;
+    all.insert(all.end(), {newest_cache_, older_cache_});
+    std::erase(all, nullptr);
+    uint64_t largest = 0;
+    for (const auto& cache : all) largest = std::max<uint64_t>(largest, cache->memory_bytes());
+    holds = HotCache::MemoryBytesOf(all) <= (copies * largest) + kUncountedBytes;
+  });
+  return holds;
+}
+
 void CacheKeeper::Review() {
   if (!newest_ || rebuilding_) return;
   loop_.Cancel(review_timer_);
@@ -201,7 +216,9 @@ void CacheKeeper::Review() {
     if (cache_bytes_ >= kTrimsHeapFromBytes && std::exchange(has_rebuilt_, false)) malloc_trim(0);
   }
   Time due = review_wanted_ ? Time() : std::min(FirstExpiry(large_), FirstExpiry(small_));
-  if (due = std::max(due, review_not_before_); Now() < due) {
+  due = std::max(due, review_not_before_);
+  if (Now() >= due && (making_older_ || !HoldsAtMost(kMostCopies - 1))) due = Now() + kSweepInterval;
+  if (Now() < due) {
     if (due != kNever) review_timer_ = loop_.At(due, [this] { Review(); });
     return;
   }
@@ -275,6 +292,7 @@ void CacheKeeper::OnRebuilt(bool is_whole) {
 }
 
 void CacheKeeper::ReviewSurges() {
+  if (!HoldsAtMost(kMostCopies)) return void(review_wanted_ = true);
   NewParts made;
   if (!small_.empty() && RunsWithinMemory([&] { made = MakeSurgeParts(); })) Install(std::move(made), small_);
 }
@@ -348,7 +366,8 @@ void CacheKeeper::NoteReads(const VersionPtr& version, uint64_t ids) {
   auto& [read, last] = uncached_reads_[version->number()];
   read += ids;
   last = now;
-  if (!older_cache_ && read >= RowsThatFit(version->manifest(), cache_bytes_)) MakeOlder(version);
+  if (!older_cache_ && replaced_.empty() && read >= RowsThatFit(version->manifest(), cache_bytes_))
+    MakeOlder(version);
 }
 
 void CacheKeeper::KeepOlder() {

@@ -19,6 +19,9 @@ namespace sheaf {
 // cut-over causes no burst of misses. Tables that did not change keep their parts. One older version has a
 // cache too, while it is read: the one before, or else one that is made for a pinned reader.
 //
+// Lookups keep the caches that they began with, and may wait for long. So new parts wait for room
+// among kMostCopies of the cache: the older version's, the newest's, and that one's successor.
+//
 // A small cache is cheap to make anew, and takes surging IDs in that way. A large one sets a little of its
 // size aside for them. Large parts are made on the `bulk` loop, which may be the other. Call it on `loop`.
 // Whatever grows with the cache or the tables may find no memory, and is then done without, or tried again
@@ -26,6 +29,8 @@ namespace sheaf {
 class CacheKeeper {
  public:
   using Caches = std::vector<std::shared_ptr<const HotCache>>;
+
+  static constexpr uint64_t kMostCopies = 3;
 
   // The engine. It is called on the keeper's loop.
   class Host {
@@ -78,6 +83,7 @@ class CacheKeeper {
   uint64_t BytesForSurges() const;
   // The newest version does without a cache until the next rebuild. It needs no large block.
   void DropParts();
+  bool HoldsAtMost(uint64_t copies) const;
   void Review();
   std::shared_ptr<Rebuild> BeginRebuild();
   void RunRebuild(Rebuild& rebuild);

@@ -157,6 +157,30 @@ TEST(CacheKeeper, AnOlderVersionGetsACacheOnceItIsReadMuchAndKeepsItWhileItIsRea
   });
 }
 
+TEST(CacheKeeper, LookupsThatKeepTheirCachesStopItAtThreeCopiesUntilTheyEnd) {
+  constexpr size_t kHot = 30'000;
+  FakeCacheHost host(kRowBytes, {.fills = kFills});
+  Start(host, kLarge, kHot);
+  CacheKeeper::Caches kept;
+  const auto move_the_hot_rows = [&](uint64_t first) {
+    host.loop.Call([&] {
+      kept.push_back(host.caches.front());
+      host.keeper.SetLists(nullptr, FakeCacheHost::List(2, first, kHot, 0.3F));
+    });
+    host.bulk.Call([] {});
+  };
+  for (const uint64_t first : {kHot, 2 * kHot}) {
+    move_the_hot_rows(first);
+    ASSERT_TRUE(host.Await([&] { return host.Cached(1, 0, first) && !host.keeper.is_filling(); }));
+  }
+  move_the_hot_rows(3 * kHot);
+  host.loop.Call([&] {
+    EXPECT_EQ(host.caches.front(), kept.back());
+    kept.clear();
+  });
+  EXPECT_TRUE(host.Await([&] { return host.Cached(1, 0, 3 * kHot).has_value(); }));
+}
+
 // So many replies are a burst of work that a tenth of a processor cannot absorb.
 TEST(CacheKeeper, KnownGapUnderACpuQuotaItFetchesLessAtOnce) {
   constexpr size_t kAtOnce = 16;  // as in a router

@@ -14,8 +14,8 @@ constexpr Duration kRestAfterShortage = 1s;
 constexpr int kBulkNiceness = 10;
 constexpr uint64_t kRowsPerCachedRow = 1000;
 constexpr uint64_t kClientCacheBytes = uint64_t{32} << 20;
-// Its place in two versions' indexes, and its counters (journal/a-cache-of-real-size.md).
-constexpr uint64_t kOverheadPerRow = (2 * 14) + 50;
+// Its place in each copy's index, and its counters (journal/a-cache-of-real-size.md).
+constexpr uint64_t kOverheadPerRow = (CacheKeeper::kMostCopies * 14) + 50;
 // Thousands of clients refill at each cut-over, each at about the rate of its own lookups.
 constexpr CacheKeeper::Options kClientPace{.fills = {.lookups_at_once = 2, .bytes_per_s = 100'000'000},
                                            .longest_start_delay = 200ms};
@@ -135,7 +135,8 @@ uint64_t CacheUpkeep::ReviewCacheBytes() {
   const uint64_t wanted = options_.cache_bytes ? Scaled(*options_.cache_bytes, share_)
                                                : DefaultCacheBytes(manifest, options_.in_router);
   const uint64_t filled = std::min(wanted, BytesOfAllRows(manifest));
-  const uint64_t memory = (2 * filled) + (kOverheadPerRow * RowsThatFit(manifest, filled));
+  const uint64_t memory =
+      (CacheKeeper::kMostCopies * filled) + (kOverheadPerRow * RowsThatFit(manifest, filled));
   wanted_memory_ = memory;
   cache_bytes_ =
       memory <= memory_ ? wanted : Scaled(filled, static_cast<double>(memory_) / static_cast<double>(memory));

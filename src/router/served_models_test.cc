@@ -86,6 +86,18 @@ TEST_F(SmallRouterTest, AnUnservedModelHoldsUpNoPublish) {
   EXPECT_FALSE(models->With(8, [](ServedModel&) {}));
 }
 
+TEST(RouterCache, ARoutersCacheIsBudgetedForThreeCopies) {
+  constexpr uint64_t kAllRows = 100'000 * (16 + 64);
+  const FakeCluster cluster;
+  const auto engine = *Engine::Start(
+      {.cluster = {.seeds = {cluster.nodes[0]->address()}, .cache_bytes = kAllRows}, .router_name = "router"},
+      Security::Insecure({.role = Role::kRouter}));
+  for (const Time give_up = Now() + 60s; engine->cache_upkeep().wanted_memory() == 0;
+       std::this_thread::sleep_for(5ms))
+    ASSERT_LT(Now(), give_up);
+  EXPECT_GE(engine->cache_upkeep().wanted_memory(), (3 * kAllRows) + (200'000 * (50 + (3 * 14))));
+}
+
 TEST(EngineRoom, CachesGiveWayToEnginesAndConnections) {
   const TestMemoryLimit limit(2048);
   EngineRoom room(/*nodes=*/540, /*has_tls=*/true);
