@@ -8,7 +8,8 @@ By reading, a list of models left the unserved one out with no mark. It is now m
 
 **Publishes waited.** Such a router reported no version at all, so it met no lease's terms, and every publish waited 15 s for it. It now reports the models that it serves.
 A publish of the other model can then return before that has an engine. So an engine uses the router's lease only once it has caught up with the view in which it started, and until then the nodes confirm its lookups.
+A list of models is marked meanwhile. Our first try marked it for every new model too, which brought back [an older bug](new-model-marks-model-list.md) until a tester's script showed that.
 
 **Kept.** After a restart the router is unready. To call it ready would let a rollout onto smaller routers take a model from all of them.
 
-**Tests.** `SmallRouterTest`, and `ALeaseSpeaksForALateEngineOnlyOnceItHasCaughtUp`.
+**Tests.** `SmallRouterTest`, `LeasedRouterTest`, and `ALeaseSpeaksForALateEngineOnlyOnceItHasCaughtUp`.

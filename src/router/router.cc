@@ -154,9 +154,8 @@ std::vector<std::shared_ptr<const View>> Router::Views() {
 
 void Router::List(Time wanted_by, OnListed done) {
   const Time now = Now();
-  bool vouches = engine_.currency().Vouches(lease_, now) && ServesEveryModel();
-  models_->ForEach([&](const ServedModel& model) { vouches = vouches && model.has_caught_up; });
-  if (vouches) return done(Views(), /*in_doubt=*/false);
+  if (engine_.currency().Vouches(lease_, now) && !models_->has_left_out_a_model())
+    return done(Views(), /*in_doubt=*/false);
   loop_.Post(std::bind_front(&Router::ListOnceConfirmed, this, now,
                              std::min(wanted_by, now + kLongestWaitForModel), std::move(done)));
 }

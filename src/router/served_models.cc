@@ -162,6 +162,11 @@ RouterState ServedModels::Follow() {
     if (const uint64_t filled = model.engine.cache_upkeep().filled_version(); view && filled != 0)
       state.filled = std::min(state.filled, view->ReadyThrough(filled));
   });
+  if (listing && named_.size() != listing->models.size()) {
+    has_left_out_a_model_ = true;
+  } else if (std::ranges::all_of(named_, [](const auto& model) { return model->has_caught_up.load(); })) {
+    has_left_out_a_model_ = false;
+  }
   if (state.filled == kAny) state.filled = 0;
   return state;
 }

@@ -72,6 +72,8 @@ class ServedModels {
     for (const auto& model : named_) use(*model);
   }
   ServedModel& default_model() { return *default_; }
+  // Whether Follow() has reported a state without some model, which has yet to catch up.
+  bool has_left_out_a_model() const { return has_left_out_a_model_; }
   // Whether it is one of the last models that this router served until they were dropped.
   bool WasDropped(uint32_t serial) {
     const std::shared_lock lock(mutex_);
@@ -115,6 +117,7 @@ class ServedModels {
   Uid cluster_;                   // of the named models
   Time retry_at_;                 // after an engine could not start
   Random random_{RandomSeed()};
+  std::atomic<bool> has_left_out_a_model_ = false;
   std::shared_mutex mutex_;
   std::vector<std::unique_ptr<ServedModel>> named_;  // guarded by mutex_; changed only by Follow()
   std::vector<uint32_t> dropped_;                    // serials, oldest first; likewise

@@ -59,23 +59,41 @@ TEST_F(SmallRouterTest, AListThatLacksAnUnservedModelIsMarked) {
   EXPECT_TRUE(IsListMarked(*router));
 }
 
-TEST_F(SmallRouterTest, ItIsMarkedUnderALeaseToo) {
-  EventLoop loop("fake-leader");
-  const Security controller = Security::Insecure({.role = Role::kController});
-  Server leader(loop, controller);
-  std::atomic<int> beats = 0;
-  leader.Handle(kRouterHeartbeat, kAnyRight, [&](const Bytes&, const Responder& responder) {
-    responder.Reply(RouterHeartbeatReply{.lease = LeaseTerms()});
-    ++beats;
-  });
-  ASSERT_TRUE(leader.Listen("127.0.0.1:0").ok());
+class LeasedRouterTest : public SmallRouterTest {
+ protected:
+  std::unique_ptr<Router> StartRouter() {
+    leader_.Handle(kRouterHeartbeat, kAnyRight, [this](const Bytes&, const Responder& responder) {
+      responder.Reply(RouterHeartbeatReply{.lease = LeaseTerms()});
+      ++beats_;
+    });
+    EXPECT_TRUE(leader_.Listen("127.0.0.1:0").ok());
+    std::unique_ptr<Router> router = *Router::Start(options_, security_);
+    EXPECT_TRUE(router->WaitUntilConnected(60s).ok());
+    router->Announce({.name = "router"}, {leader_.address()});
+    for (const Time give_up = Now() + 60s; beats_ < 2 && Now() < give_up;) std::this_thread::sleep_for(5ms);
+    return router;
+  }
+
+  std::atomic<int> beats_ = 0;
+  EventLoop loop_{"fake-leader"};
+  const Security controller_ = Security::Insecure({.role = Role::kController});
+  Server leader_{loop_, controller_};
+};
+
+TEST_F(LeasedRouterTest, AListThatLacksAnUnservedModelIsMarkedAllTheSame) {
   const TestMemoryLimit limit(1);
-  const std::unique_ptr<Router> router = *Router::Start(options_, security_);
-  ASSERT_TRUE(router->WaitUntilConnected(60s).ok());
-  router->Announce({.name = "router"}, {leader.address()});
-  for (const Time give_up = Now() + 60s; beats < 2; std::this_thread::sleep_for(5ms))
+  EXPECT_TRUE(IsListMarked(*StartRouter()));
+}
+
+// That model's publish waits for the router.
+TEST_F(LeasedRouterTest, OneThatLacksANewModelWithNoViewYetIsNot) {
+  for (uint32_t serial = 8; serial > 0; --serial) cluster_.ListModel(Cat("m", serial), std::nullopt);
+  const std::unique_ptr<Router> router = StartRouter();
+  cluster_.ListModel("new", 9);
+  for (const Time give_up = Now() + 60s; beats_ < 4; std::this_thread::sleep_for(5ms))
     ASSERT_LT(Now(), give_up);
-  EXPECT_TRUE(IsListMarked(*router));
+  for (const Time give_up = Now() + 20s; IsListMarked(*router); std::this_thread::sleep_for(5ms))
+    ASSERT_LT(Now(), give_up);
 }
 
 TEST_F(SmallRouterTest, AnUnservedModelHoldsUpNoPublish) {
