@@ -17,4 +17,4 @@ A lone file is held to that only if it has no IDs. Each folder keeps only its la
 
 **Left.** A loss that `--skip` excuses replaces the note of an earlier one in the same folder.
 
-**Test.** `SealTest.NewsElsewhereHidesNoLossFromATableThatWasNotWritten` and the two after it. In `test_saves.py`, `a_deltas_lost_deletes_beside_new_weights` and `a_queue_whose_sent_deltas_are_removed`.
+**Test.** `SealTest.NewsElsewhereHidesNoLossFromATableThatWasNotWritten` and the two after it. In `test_saves.py`, `a_deltas_lost_deletes_beside_new_weights`, `a_queue_whose_sent_deltas_are_removed` and `test_a_new_partition_excuses_only_the_loss_of_a_whole_one`.

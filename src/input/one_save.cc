@@ -51,7 +51,7 @@ int64_t SaveTimeNow() {
 SaveSpan SavesOf(const std::set<fs::path>& files, const Seal& seal, const std::set<std::string>& skip,
                  bool is_delta) {
   SaveSpan span{.seal = seal.save,
-                .first_written = seal.save,
+                .first_written = std::numeric_limits<int64_t>::max(),
                 .is_reused = seal.is_reused,
                 .first_seal = seal.first_save};
   for (const fs::path& file : files) {

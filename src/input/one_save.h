@@ -19,8 +19,8 @@ namespace sheaf {
 // The clock by which saves are known.
 int64_t SaveTimeNow();
 
-// For those of `files` that the seal has. A file counts as just written if a pattern in `skip` matches its
-// "NAME:time".
+// For those of `files` that the seal has. A file counts as written in every save, even a later one, if a
+// pattern in `skip` matches its "NAME:time".
 SaveSpan SavesOf(const std::set<std::filesystem::path>& files, const Seal& seal,
                  const std::set<std::string>& skip, bool is_delta);
 

@@ -195,6 +195,36 @@ def test_a_queue_outlasts_a_seal_as_is(shared: Cluster, tmp_path: Path) -> None:
     )
 
 
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a new folder with a copied file")
+def test_a_torn_save_in_a_renamed_folder_is_refused(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    job.write("100/t", 1)
+    job.seal()
+    (tmp_path / "100").rename(tmp_path / "200")
+    job.write("200/t", 2, only="vectors")
+    must_hold(job.end(Send(("200",))), "new rows under the last save's IDs")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a table's record is dropped with it")
+def test_a_leftover_delta_is_refused_after_its_table_is_dropped_and_added(
+    shared: Cluster, tmp_path: Path
+) -> None:
+    job = Job(shared, tmp_path / "out")
+    job.rebuild()
+    job.write("../whole/t", 1)
+    job.seal("../whole")
+    job.write("delta/t", 2)
+    how = Send(("delta",), delta=True)
+    assert not job.end(how)
+    dropping = sheaf.Draft(shared, {"t": sheaf.Drop()}, key=job.model, model=job.model)
+    with dropping.part():
+        pass
+    dropping.commit()
+    assert not job.send(Send(("../whole",)))
+    job.write_dense()
+    must_hold(job.end(how), "a leftover changed the new table")
+
+
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:
     tables = {name: write_part(tmp_path / name, 1) for name in ("fresh", "stale")}
     sheaf.publish_parquet(shared, tables)

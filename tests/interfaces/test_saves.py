@@ -569,3 +569,44 @@ def test_a_drafts_parts_are_compared_across_seals(job: Job, before: str, between
     save_twice(job, "rank0/t rank1/t", before)
     job.write_dense()
     assert "two saves" in job.end(Send(RANKS[::-1], by_draft=True, after_part=save_again))
+
+
+def test_the_advised_flag_joins_ranks_that_each_seal_the_shared_folder(job: Job) -> None:
+    def next_rank() -> None:
+        job.write("rank1/t", 1, 1)
+        job.seal()
+
+    how = Send(RANKS, by_draft=True, after_part=next_rank)
+    for flags in (), ("--skip", "*:time"):
+        shutil.rmtree(job.out, ignore_errors=True)
+        job.write("rank0/t", 1)
+        job.seal()
+        refusal = job.send(how, *flags)
+        assert refusal == "" if flags else "--skip '*:time'" in refusal
+    job.must_serve_its_rows(how)
+
+
+@pytest.mark.parametrize("lost", ["day=1/hour=0", "day=1/hour=1/part-1.parquet"])
+def test_a_new_partition_excuses_only_the_loss_of_a_whole_one(job: Job, lost: str) -> None:
+    ids = itertools.count()
+
+    def add(partition: str) -> None:
+        (folder := job.out / partition).mkdir(parents=True)
+        for part in range(2):
+            rows = pa.table({"id": [next(ids)], "vector": [np.ones(4, np.float32)]})
+            pq.write_table(rows, folder / f"part-{part}.parquet")
+
+    def publish() -> int:
+        return sheaf.publish(job.cluster, {"t": sheaf.ParquetTable(job.out)}, model=job.model)
+
+    add("day=1/hour=0")
+    add("day=1/hour=1")
+    job.seal()
+    (job.out / lost).rename(job.out.with_name("away"))
+    add("day=2/hour=0")
+    job.seal()
+    if lost.endswith(".parquet"):
+        with pytest.raises(sheaf.InvalidArgumentError, match=r"part-1\.parquet was in an earlier seal"):
+            publish()
+    else:
+        assert publish()
