@@ -66,6 +66,8 @@ So did `cpu-quota-stalls-lookups` and `grpc-handshake-storm`, which need quiet c
 - **`silent-shard-overloaded`** allows 30 refusals in 600, and got 31. Alternate runs then got 35, 30 and 24 at `b02800c0`, and 31, 37 and 29 on the final code. It is a [known issue](../README.md#known-issues).
 - **`serving-silent-routers`** had 50 of 60 new clients late, on eight crowded cores. The new pace of dialling was the first suspect, wrongly. On three such cores the slowest took 4.2, 2.9 and 2.1 s before it, and 2.0, 2.0 and 1.9 s after.
   On one core, 43 were late behind the fault injector, and none with the routers paused instead.
+  The injector was the cause. One of its threads judges every packet that opens a connection, and on crowded cores up to 6,100 waited there, those for sound servers too.
+  Four runs at a time on four such cores failed 7 times of 8. With the kernel dropping the same routers' packets, all 8 passed.
 - **`key-evicted-by-other-model`** and **`full-catalog-retires-other-model`** gave no verdict, apparently for want of time at a load of 450.
 
 ## Changed tests
