@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -790,6 +792,21 @@ TEST(Durability, AStandInThatCountsNoProgressIsLeftToFinishAndNoOtherIsAsked) {
   ASSERT_THAT(cluster.Publish(Cluster::Delta()), IsVersion(3));
   cluster.Run(5s);
   EXPECT_THAT(cluster.Saved().Current()->holders[0], testing::ElementsAre("s0r0", "s0r1", "s0r2", "a-old"));
+}
+
+// Open: a node of 0.1.0 counts no progress, so its repair looks like a stall.
+TEST(Durability, KnownGapADeltaAwaitsTheRepairOfAnEarlierReleasesNode) {
+  const auto awaits = [](bool counts_progress) {
+    Cluster cluster;
+    FakeNode& repairer = cluster.AddSlowSpare("s0r2");
+    repairer.advances = true;
+    repairer.counts_progress = counts_progress;
+    cluster.CommitFor(Cluster::Delta(), 45s);
+    return cluster.Saved().CurrentNumber(kDefaultModelName) == 2;
+  };
+  ASSERT_TRUE(awaits(true));
+  const bool awaits_earlier_release = awaits(false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(awaits_earlier_release), "awaits_earlier_release");
 }
 
 // A replica is fetching a large model, and lacks the small default one too.
