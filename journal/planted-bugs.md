@@ -18,6 +18,7 @@ More runs, or other odds for the faults, were not tried: they would cost more an
 
 The first part that stands was later missed in five runs. A run of 30 s on a busy machine makes about ten publishes, and may write no part twice. Of five more runs, three showed the bug.
 A fourth drill now writes two parts twice. In two of the runs that missed it a publish had no end in 120 s. Their records are gone, and the same seeds did not repeat it.
+Nor did two runs of ten minutes, with the bug and without: of 541 attempts under 920 faults, the longest took 58 s. The cause is unknown.
 
 ## The simulation
 
