@@ -103,7 +103,7 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
       const bool instructed = proof_.Instruct(*report, answer) || releases;
       // Until a restore has ended, its snapshots may yet be exchanged.
       const bool is_behind = term_.in_force && !term_.in_force->just_restored &&
-                             MayReplace(*term_.in_force, report->known, name);
+                             MayReplace(*term_.in_force, report->known, name) && !proof_.IsDisputed();
       if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
       if (!instructed && term_.now() < std::min(held.until, TurnInRound(name))) {
         state_.busy = true;

@@ -16,6 +16,7 @@
 #include "control/numbering.h"
 #include "control/retention.h"
 #include "control/witnesses.h"
+#include "protocol/restored_catalog.h"
 
 namespace sheaf {
 namespace {
@@ -186,6 +187,8 @@ class Leader::Impl {
   Status OnGetView(GetViewRequest request, const Reply& reply) {
     SHEAF_TRY(request.CheckScope(state_.scope));
     if (!term_.in_force || !proof_.Vouches()) return {Code::kNotLeader, DescribeAwaited({})};
+    if (const Uid founding = proof_.AwaitedFounding(); !founding.empty())
+      return {Code::kNotLeader, DescribeUnfounded(founding)};
     View view = MakeView(*term_.in_force, request);
     SHEAF_TRY(request.CheckLevel(view.NeededLevel()));
     GetViewReply answer{.is_outranked = request.IsNewerThan(view.revision, view.mark())};

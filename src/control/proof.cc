@@ -224,6 +224,31 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
           std::ranges::any_of(offered.witnesses, has_stayed));
 }
 
+// With etcd lost, only the witnesses can say where they have been. This one has stayed where its own catalog
+// lists it, and never knew the leader whose catalog has its disk elsewhere.
+bool Proof::Disputes(const WitnessId& witness) const {
+  if (!IsLiveWitness(term_, *newest_, witness)) return false;
+  const Heartbeat& report = *term_.fleet.LiveReport(witness.name);
+  const auto listed = newest_->members.find(witness.name);
+  return report.is_listed_here && listed != newest_->members.end() &&
+         listed->second.node.info.address != report.node.info.address &&
+         std::max(report.known.ballot(), report.witness.synced.stored.ballot()) < newest_->stamp.ballot();
+}
+
+bool Proof::IsDisputed() const {
+  return IsOnlyTried() && !pending_ &&
+         !NameWitnesses(*newest_, std::bind_front(&Proof::Disputes, this)).empty();
+}
+
+void Proof::DropCopysOffer() {
+  if (!IsDisputed() || !HasMajority(*newest_, std::bind_front(&Proof::Disputes, this))) return;
+  term_.Log("the catalog at version ", newest_->stamp.published, " was witnessed by copies of the disks");
+  std::set<Ballot> rivals = rivals_;
+  rivals.insert(newest_->stamp.ballot());
+  ForgetOffers();
+  rivals_ = std::move(rivals);
+}
+
 bool Proof::IsEtcdBehind() const {
   if (!newest_ || newest_->stamp.cluster.empty()) return false;
   return !in_etcd_ || !newest_->Follows(in_etcd_->stamp) ||
@@ -457,6 +482,7 @@ void Proof::Tick() {
   if (term_.saved && RestsOnMovedWitness(term_)) StartOver(term_.ballot.epoch);
   if (!term_.saved && !pending_) {
     if (newest_ && newest_->just_restored) ReviewRestoredOffer();
+    DropCopysOffer();
     SeekProof();
   }
   UpdateHeld();
@@ -731,7 +757,8 @@ void Proof::OnWritten() {
 // The note leaves the catalog's place in history as it was, so a stale catalog cannot come to look newest.
 void Proof::NoteRepairs() {
   next_note_at_ = term_.now() + kNoteInterval;
-  if (!term_.in_force || term_.in_force->stamp.cluster.empty() || epoch_in_etcd_ != term_.ballot.epoch)
+  if (!term_.in_force || term_.in_force->stamp.cluster.empty() || epoch_in_etcd_ != term_.ballot.epoch ||
+      IsDisputed())
     return;
   Catalog noted = *term_.in_force;
   AddRepairs(term_, noted);

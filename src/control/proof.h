@@ -62,6 +62,8 @@ class Proof {
   }
   // Whether etcd or the witnesses stand behind term.in_force, which otherwise has only some node's word.
   bool Vouches() const { return term_.saved || (newest_ && newest_->stamp.cluster == own_cluster_); }
+  // Whether the newest catalog may be a copy's, so that it must not spread yet.
+  bool IsDisputed() const;
   // The founding of the cluster, once no node's word can change it.
   Uid SettledFounding() const;
   // That of a restore which has yet to end.
@@ -115,6 +117,8 @@ class Proof {
   bool IsAheadInForce(const CatalogStamp& known) const;
   bool IsRival(const Catalog& offered) const;
   bool IsOfCopy(const Catalog& offered) const;
+  bool Disputes(const WitnessId& witness) const;
+  void DropCopysOffer();
   bool IsEtcdBehind() const;
   bool HasNews(const CatalogStamp& known) const;
   bool Descends(const Uid& heir, const Uid& ancestor) const;

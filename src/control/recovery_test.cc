@@ -150,18 +150,18 @@ class SpareWithACopysCatalog : public Recovery {
     AddNode("spare");
     ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
     Run(1s);
-    const std::map<std::string, FakeNode> original = nodes;
+    original_ = nodes;
     const KvRange own_etcd = etcd.Backup();
 
-    std::map<std::string, FakeNode> copy = original;
+    std::map<std::string, FakeNode> copy = original_;
     for (const std::string& name : kSeated) copy[name].description.info.address = name + ":2";
     Restore(copy);
     ASSERT_TRUE(Decide({.next_version = kAboveAnySkip}).ok());
     ASSERT_THAT(Publish(Replace("rehearsal")), IsVersion(kAboveAnySkip));
     const Catalog rehearsed = Saved();
 
-    nodes = original;
-    for (const auto& [name, node] : original) Restart(name);
+    nodes = original_;
+    for (const auto& [name, node] : original_) Restart(name);
     etcd.Restore(own_etcd);
     Elect();
     Run(5s);
@@ -177,12 +177,25 @@ class SpareWithACopysCatalog : public Recovery {
     for (const std::string& name : kSeated) Restart(name);
   }
 
+  // The witnesses' catalog is then an ancestor of the copy's. Only the spare runs.
+  void LoseEtcdWithNoChangeSinceTheCopy() {
+    etcd.Restore({});
+    Elect();
+    for (const std::string& name : kSeated) {
+      nodes[name] = original_.at(name);
+      nodes[name].running = false;
+    }
+    Run(1s);
+  }
+
   void ExpectItToBeAnotherHistory() {
     Run(5s);
     EXPECT_EQ(Saved().Current()->manifest.number, 1);
     EXPECT_THAT(GetStatus().recovery.other_histories,
                 ElementsAre(Field(&OtherHistory::nodes, ElementsAre("spare"))));
   }
+
+  std::map<std::string, FakeNode> original_;
 };
 
 TEST_F(SpareWithACopysCatalog, DisplacesNoProvenLeader) { ExpectItToBeAnotherHistory(); }
@@ -216,13 +229,38 @@ TEST_F(SpareWithACopysCatalog, PrevailsOnceTheirLossIsAccepted) {
   EXPECT_EQ(GetStatus().version, kAboveAnySkip);
 }
 
+TEST_F(SpareWithACopysCatalog, NorWhileEtcdIsLost) {
+  LoseEtcdWithNoChangeSinceTheCopy();
+  for (const std::string& name : kSeated) Restart(name);
+  ExpectItToBeAnotherHistory();
+}
+
+TEST_F(SpareWithACopysCatalog, NorIfTheWitnessesThenReturnOneByOne) {
+  LoseEtcdWithNoChangeSinceTheCopy();
+  for (const std::string& name : kSeated) {
+    Run(10s);
+    Restart(name);
+  }
+  ExpectItToBeAnotherHistory();
+}
+
 // Open: journal/bugs/clones-spare-reports-first.md.
-TEST_F(SpareWithACopysCatalog, KnownGapDisplacesNothingWhileEtcdIsLost) {
+TEST_F(SpareWithACopysCatalog, KnownGapTakesNoOtherNodeAlongBeforeAWitnessReturns) {
+  LoseEtcdWithNoChangeSinceTheCopy();
+  AddNode("other");
+  nodes["other"].stored = original_.at("spare").stored;
+  Restart("other");
+  Run(10s);
+  const bool has_own_rows = nodes["other"].known.stamp.published == 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_own_rows), "has_own_rows");
+}
+
+TEST_F(SpareWithACopysCatalog, WitnessesThatHaveGoneOnAreRefusedAndKeepTheirCatalogWhileEtcdIsLost) {
   etcd.Restore({});
   ElectWithWitnessesAway(1s);
   Run(10s);
-  const bool has_own_rows = GetStatus().version == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_own_rows), "has_own_rows");
+  EXPECT_THAT(GetStatus().recovery.other_histories, ElementsAre(Field(&OtherHistory::nodes, kSeated)));
+  for (const std::string& name : kSeated) EXPECT_EQ(nodes[name].known.stamp.published, 1);
 }
 
 class CopyOfASingleDisk : public Recovery, public testing::WithParamInterface<int> {};

@@ -118,6 +118,14 @@ TEST_F(Restore, AnEmptyNodeHearsWhichClusterIsAwaitedUntilItEnds) {
   EXPECT_TRUE(nodes["empty"].last_reply.awaited_founding.empty());
 }
 
+TEST_F(Restore, TheLeaderShowsReadersNoBlankCatalogMeanwhile) {
+  const Disks disks = Snapshot();
+  RestoreFrom(disks, {});
+  EXPECT_FALSE(Call<GetViewReply>(kGetView, GetViewRequest()).ok());
+  StartInTurn({"s0r0", "s0r1", "s0r2"});
+  EXPECT_TRUE(Call<GetViewReply>(kGetView, GetViewRequest()).ok());
+}
+
 TEST_F(Restore, ItIsRefusedWhileEtcdOrARunningNodeHasACatalog) {
   EXPECT_THAT(InitRestore(), FailsWith(Code::kConflict, "already exists"));
   StopAllAndEraseEtcd();

@@ -29,6 +29,12 @@ Time WhenMostWitnesses(const Catalog& catalog, Time now, const std::function<Tim
   return now;
 }
 
+bool IsListedHere(const Catalog& known, const NodeInfo& node) {
+  const auto listed = known.members.find(node.name);
+  return known.stamp.noted == Revision() && listed != known.members.end() &&
+         listed->second.node.info.address == node.address;
+}
+
 bool IsDiskFailure(const Status& status) {
   return status.code() == Code::kIoError || status.reason() == Reason::kDiskFull;
 }

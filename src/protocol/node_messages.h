@@ -191,15 +191,19 @@ struct Heartbeat {
   // memory.
   int64_t leapt_unix_s = 0;
   Uid origin;  // of the known catalog's ClusterId; an earlier release sends neither this nor `ancestors`
+  bool is_listed_here = false;  // the known catalog has it at this address, and not by a repair note
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, unused_flag, failed_sends, unused_list, process,
                ruled_out, leased, misses_are_faults, storing_seat, catching_up, ancestors, has_met_heir,
-               leapt_unix_s, origin)
+               leapt_unix_s, origin, is_listed_here)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.
 bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_view node);
+
+// As in Heartbeat.
+bool IsListedHere(const Catalog& known, const NodeInfo& node);
 
 // The addresses of both lists, in order, each once.
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,

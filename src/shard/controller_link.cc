@@ -108,6 +108,7 @@ Heartbeat ControllerLink::Compose() const {
   heartbeat.catching_up = catching_up_;
   heartbeat.ancestors = catalogs_.known().ancestors;
   heartbeat.origin = catalogs_.known().cluster().origin();
+  heartbeat.is_listed_here = IsListedHere(catalogs_.known(), context_.options.self.info);
   describe_(heartbeat);
   return heartbeat;
 }

@@ -48,7 +48,6 @@ class ControllerLink {
   uint64_t overdue() const { return overdue_; }
   const std::set<std::string>& absent_peers() const { return absent_peers_; }
   bool witnesses_lost() const { return witnesses_lost_; }
-  const Uid& awaited_founding() const { return awaited_founding_; }
   // Why the last leader would not use this node: kOtherCluster or kOtherHistory. Otherwise ok.
   const Status& refusal() const { return refusal_; }
   // The process at this address would not connect, since it is of another cluster.
@@ -56,6 +55,11 @@ class ControllerLink {
   void OnOtherCluster(const std::string& address, bool is_heir, const std::string& why);
   // Whether an heir's leader has refused the node since one last vouched for it.
   bool refused_by_heir() const { return refused_by_heir_; }
+
+  // Of the restore that is under way, by a leader's last word or by a blank catalog.
+  const Uid& awaited_founding() const {
+    return awaited_founding_.empty() ? catalogs_.known().awaited_founding : awaited_founding_;
+  }
 
   const Uid& incarnation() const { return incarnation_; }
 

@@ -297,8 +297,7 @@ void Gossip::Learn(const CatalogNews& news) {
 
 // A cluster's catalog binds the disk for good, so one peer's word is not enough.
 bool Gossip::MayJoin(const CatalogNews& news) {
-  const Uid& awaited =
-      link_.awaited_founding().empty() ? catalogs_.known().awaited_founding : link_.awaited_founding();
+  const Uid& awaited = link_.awaited_founding();
   if (link_.vouched() || (!awaited.empty() && awaited != news.stamp.cluster)) return false;
   for (const auto& [address, cluster] : seeds_clusters_) {
     if (cluster.empty() || cluster == news.stamp.cluster) continue;

@@ -140,6 +140,8 @@ Status NodeAgent::Belongs() const {
 
 Status NodeAgent::MayShowView() const {
   SHEAF_TRY(Belongs());
+  if (catalogs_.shown().stamp.cluster.empty() && !link_.awaited_founding().empty())
+    return Error(Code::kUnavailable, context_.name(), " awaits the end of a restore");
   if (!catalogs_.empty() && gossip_.has_compared()) return {};
   return Error(Code::kUnavailable, context_.name(), " has not yet learned what is current");
 }

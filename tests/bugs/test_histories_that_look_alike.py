@@ -3,8 +3,8 @@
 import pytest
 
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.checker.service import eventually
-from tests.scenarios.restoring import put_back, take_snapshots
+from tests.checker.service import eventually, finish, spawn
+from tests.scenarios.restoring import draw_founding, put_back, take_snapshots
 from tests.scenarios.support import Cluster, Tables, new_rows, replicas
 
 SEATED = replicas(0)
@@ -71,6 +71,21 @@ def test_an_earlier_clusters_disk_does_not_pass_for_the_last_survivor(unstarted:
     cluster.restore(SEATED[0])
     cluster.start(SEATED[0])
     must_hold(not eventually(lambda: cluster.lookup({"t": [1]}).code == "ok"), "the earlier cluster's rows")
+
+
+def test_a_new_reader_does_not_follow_a_rehearsal_that_alone_answers_at_its_seeds(unstarted: Cluster) -> None:
+    cluster = unstarted
+    cluster.up(*SHAPE)
+    cluster.publish(rows())
+    take_snapshots(cluster, SEATED)
+    put_back(cluster, SEATED)
+    founding = draw_founding(cluster)
+    for name in SEATED:
+        finish(spawn("restore", "--rehearsal", "--id", founding, "--json", cluster.data(name))).json()
+    cluster.up()
+    cluster.publish(rows())
+    cluster.kill(*cluster.control_plane())
+    must_hold(cluster.lookup({"t": [1]}).code != "ok", "the rehearsal's rows")
 
 
 def test_init_founds_no_second_cluster_while_the_disks_of_the_first_are_away(unstarted: Cluster) -> None:

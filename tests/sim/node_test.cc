@@ -370,6 +370,19 @@ TEST_P(EmptyNodeTest, NorOnceThatLeaderHasASnapshotWhichItHandsToNobody) {
   EXPECT_FALSE(JoinsCaller());
 }
 
+TEST_P(EmptyNodeTest, ShowsReadersNoBlankCatalogDuringARestore) {
+  Catalog blank{.shard_count = 1, .replica_count = 1, .replicas = {{""}}};
+  blank.stamp.revision = {1, 1};
+  HeartbeatReply answer{.session = 1, .catalog = Encode(blank), .vouches = true};
+  network_.Listen("nobody", life_,
+                  [&](uint16_t, const Bytes&, const ReplyTask& reply) { reply(Encode(answer)); });
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_TRUE(Call(2, kGetView, Encode(GetViewRequest())).ok());
+  answer.awaited_founding = {2, 2};
+  simulator_.RunFor(kAmpleTime);
+  EXPECT_EQ(Call(2, kGetView, Encode(GetViewRequest())).status().code(), Code::kUnavailable);
+}
+
 TEST_P(EmptyNodeTest, JoinsNoCopyThoughThatStillListsItAndASeed) {
   control_.catalog.witnesses = {{"a", {1, 1}}};
   Move("a");

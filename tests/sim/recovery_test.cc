@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "shard/restored_folder.h"
 #include "sim/publisher.h"
 #include "sim/strange_disk.h"
 
@@ -301,6 +302,29 @@ TEST_P(RecoveryTest, KnownGapNodesThatWereOnlyCutOffVouchAfterTheirLossIsAccepte
   Wait();
   ASSERT_EQ(Decide({.accept_loss = {seated[1], seated[2]}}).ToString(), "ok");
   Wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(Node(seated[1]).health())), "MayBeStale");
+}
+
+TEST_P(RecoveryTest, KnownGapSoDoMostWitnessesIfTheyWereCutOffAndLeftOutOfARestore) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  for (const std::string& left_out : {seated[1], seated[2]}) {
+    CutFromControllers(left_out);
+    world_->network.Cut(left_out, seated[0]);
+    world_->network.Cut(seated[0], left_out);
+  }
+  Kill({seated[0]});
+  world_->ExpectLostHistories();
+  ReplaceEtcd();
+  world_->CallLeader(world_->outside, kInit, Encode(Init{.restore = true}), [](const Result<Bytes>&) {});
+  Wait();
+  const Uid founding = GetStatus().recovery.awaited_founding;
+  ASSERT_TRUE(StampFolder(Node(seated[0]).disk(), founding).ok());
+  Start({seated[0]});
+  Wait();
+  ASSERT_EQ(Decide({.accept_loss = {seated[1], seated[2]}}).ToString(), "ok");
+  Wait();
+  ASSERT_EQ(GetStatus().cluster, founding);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(Node(seated[1]).health())), "MayBeStale");
 }
 

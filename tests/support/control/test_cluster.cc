@@ -299,6 +299,7 @@ void TestCluster::SendHeartbeat(FakeNode& node, Heartbeat report) {
   if (checks_addresses) report.process = node.incarnation.high;
   report.sequence = ++node.sequence;
   report.ancestors = node.known.ancestors;
+  report.is_listed_here = IsListedHere(node.known, node.description.info);
   report.origin = node.known.cluster().origin();
   report.leapt_unix_s = node.leapt_unix_s;
   report.has_met_heir = node.has_met_heir;
