@@ -156,6 +156,26 @@ TEST_F(LeaseTermsTest, AWitnessThatRestartsElsewhereGivesNoProofBesideASilentOne
   EXPECT_TRUE(Publish(Replace("two")).ok());
 }
 
+class CopyOfAWitnessTest : public LeaseTermsTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Election, CopyOfAWitnessTest, testing::Bool());
+
+TEST_P(CopyOfAWitnessTest, NorBesideOneThatHasOnlyJustFallenSilent) {
+  nodes["s0r2"].running = false;
+  Run(10s);
+  nodes["s0r1"].running = false;
+  nodes["s0r2"].description.info.address = "elsewhere:1";
+  Restart("s0r2");
+  Run(500ms);
+  if (GetParam()) Elect();
+  Run(10s);
+  EXPECT_FALSE(nodes["s0r0"].last_reply.vouches);
+  EXPECT_THAT(GetStatus().recovery.awaited, testing::ElementsAre("s0r1"));
+  Restart("s0r1");
+  Run(2s);
+  EXPECT_TRUE(Publish(Replace("two")).ok());
+}
+
 // Open, since they may really have moved: journal/bugs/snapshot-of-cut-off-witness-splits-majority.md.
 TEST_F(LeaseTermsTest, KnownGapNorDoCopiesOfAllTheSilentOnes) {
   for (const char* name : {"s0r1", "s0r2"}) {

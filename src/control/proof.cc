@@ -79,16 +79,19 @@ bool IsMissedAsWitness(const Term& term, const std::string& name) {
   return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
 }
 
-// One that has restarted at another address may have a copy of the disk, while the original makes a majority
-// with the silent ones. So that calls for an election, which is a cold start.
+// A witness that has restarted at another address may have a copy of the disk, while the original makes a
+// majority with the silent ones. So it stands for the original only once a save has been stored without it.
+bool MayBeCopy(const Heartbeat& report, const Catalog& saved) {
+  const auto listed = saved.members.find(report.node.info.name);
+  return report.catching_up && listed != saved.members.end() &&
+         listed->second.node.info.address != report.node.info.address;
+}
+
+// That calls for an election, which is a cold start.
 bool RestsOnMovedWitness(const Term& term) {
   const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term, *term.saved, witness); };
   const auto is_original = [&](const WitnessId& witness) {
-    if (!is_live(witness)) return false;
-    const Heartbeat& report = *term.fleet.LiveReport(witness.name);
-    const auto listed = term.saved->members.find(witness.name);
-    return !report.catching_up || listed == term.saved->members.end() ||
-           listed->second.node.info.address == report.node.info.address;
+    return is_live(witness) && !MayBeCopy(*term.fleet.LiveReport(witness.name), *term.saved);
   };
   return HasMajority(*term.saved, is_live) && !HasMajority(*term.saved, is_original);
 }
@@ -419,6 +422,15 @@ bool Proof::HasStored(const WitnessId& witness) const {
   return record.disk == witness.disk && record.stored == pending_->stamp;
 }
 
+bool Proof::IsPendingStored() const {
+  const auto by_original = [&](const WitnessId& witness) {
+    return HasStored(witness) &&
+           !(term_.saved && MayBeCopy(*term_.fleet.nodes().at(witness.name).report, *term_.saved));
+  };
+  return HasMajority(*pending_, std::bind_front(&Proof::HasStored, this)) &&
+         (!term_.saved || term_.saved->witnesses.empty() || IsMajority(pending_->witnesses, by_original));
+}
+
 bool Proof::HaveLiveNodesPromised() const {
   return std::ranges::all_of(term_.fleet.nodes(), [&](const auto& node) {
     const Heartbeat* report = term_.fleet.LiveReport(node.first);
@@ -491,8 +503,7 @@ void Proof::Tick() {
 
 void Proof::UpdateHeld() {
   const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term_, *term_.saved, witness); };
-  const bool is_stuck = pending_ && term_.now() - pending_since_ > kSyncGrace &&
-                        !HasMajority(*pending_, std::bind_front(&Proof::HasStored, this));
+  const bool is_stuck = pending_ && term_.now() - pending_since_ > kSyncGrace && !IsPendingStored();
   const bool held = term_.saved && !is_stuck && HasMajority(*term_.saved, is_live);
   if (std::exchange(held_, held) && !held) lacked_since_ = term_.now();
   if (held) witnesses_heard_at_ = WhenMostReported(term_, *term_.saved);
@@ -724,7 +735,7 @@ std::optional<EtcdRecord> Proof::TakeWrite() {
   if (writing_) return std::nullopt;
   if (epoch_in_etcd_ != term_.ballot.epoch) {
     writing_ = {term_.ballot.epoch, nullptr};
-  } else if (pending_ && HasMajority(*pending_, std::bind_front(&Proof::HasStored, this))) {
+  } else if (pending_ && IsPendingStored()) {
     writing_ = {term_.ballot.epoch, pending_};
   }
   return writing_;

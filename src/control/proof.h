@@ -128,6 +128,7 @@ class Proof {
 
   bool HasPromised(const WitnessId& witness) const;
   bool HasStored(const WitnessId& witness) const;
+  bool IsPendingStored() const;
   bool HaveLiveNodesPromised() const;
   bool HaveAllWitnessesReported() const;
   bool HasCaughtUpMajority(const WitnessFilter& passes) const;

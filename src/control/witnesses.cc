@@ -21,10 +21,6 @@ struct Candidate {
 // What may have only a minority of the witnesses.
 enum class Spread : uint8_t { kZone, kMachine, kNone };
 
-bool IsMajority(const std::vector<WitnessId>& group, const WitnessFilter& passes) {
-  return group.empty() || 2 * std::ranges::count_if(group, passes) > std::ssize(group);
-}
-
 bool MayStay(const Catalog& catalog, const std::string& name) {
   const auto member = catalog.members.find(name);
   return member != catalog.members.end() && !member->second.draining;
@@ -127,6 +123,10 @@ std::vector<WitnessId> PickBest(const Term& term, const Catalog& catalog,
 }
 
 }  // namespace
+
+bool IsMajority(const std::vector<WitnessId>& group, const WitnessFilter& passes) {
+  return group.empty() || 2 * std::ranges::count_if(group, passes) > std::ssize(group);
+}
 
 bool HasMajority(const Catalog& catalog, const WitnessFilter& passes) {
   return IsMajority(catalog.witnesses, passes) && IsMajority(catalog.incoming, passes);

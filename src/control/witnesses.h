@@ -11,6 +11,8 @@ namespace sheaf {
 
 using WitnessFilter = std::function<bool(const WitnessId&)>;
 
+// True of an empty group.
+bool IsMajority(const std::vector<WitnessId>& group, const WitnessFilter& passes);
 // Whether those that pass are a majority of the catalog's witnesses, and of any incoming ones too. True of a
 // catalog that has none.
 bool HasMajority(const Catalog& catalog, const WitnessFilter& passes);

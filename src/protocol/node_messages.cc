@@ -35,6 +35,10 @@ bool IsListedHere(const Catalog& known, const NodeInfo& node) {
          listed->second.node.info.address == node.address;
 }
 
+bool EndsCatchingUp(const Catalog& known, const NodeInfo& node) {
+  return !known.stamp.cluster.empty() && (!known.members.contains(node.name) || IsListedHere(known, node));
+}
+
 bool IsDiskFailure(const Status& status) {
   return status.code() == Code::kIoError || status.reason() == Reason::kDiskFull;
 }

@@ -182,7 +182,8 @@ struct Heartbeat {
   // A leader has called this process, or it cannot call itself at the address that it advertises.
   bool misses_are_faults = false;
   bool storing_seat = false;  // as HasUnstoredSeat says
-  // This process has yet to take a proven leader's catalog, so its disk may have gone back in time.
+  // This process has yet to take a proven leader's catalog, so its disk may have gone back in time. Or that
+  // lists it elsewhere, so its disk may be a copy.
   bool catching_up = false;
   std::vector<Uid> ancestors;  // in the known catalog
   // A cluster that was restored from its own has answered in place of its controllers or a seed.
@@ -204,6 +205,8 @@ bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_vi
 
 // As in Heartbeat.
 bool IsListedHere(const Catalog& known, const NodeInfo& node);
+// Whether a node that has taken this catalog from a proven leader is no longer catching up.
+bool EndsCatchingUp(const Catalog& known, const NodeInfo& node);
 
 // The addresses of both lists, in order, each once.
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,

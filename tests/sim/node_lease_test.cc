@@ -17,6 +17,7 @@ class NodeLeaseTest : public NodeTest {
       disks_[heartbeat.node.info.name] = heartbeat.witness.synced.disk;
       leased_[heartbeat.node.info.name] = heartbeat.leased;
       failing_[heartbeat.node.info.name] = heartbeat.witness.failing;
+      catching_up_[heartbeat.node.info.name] = heartbeat.catching_up;
       HeartbeatReply answer = answer_;
       if (heartbeat.known != catalog().stamp) answer.catalog = Encode(catalog());
       reply(Encode(answer));
@@ -76,6 +77,7 @@ class NodeLeaseTest : public NodeTest {
   HeartbeatReply answer_{.session = 1, .promise = Ballot{1, 0}, .vouches = true};
   std::map<std::string, Uid> disks_;
   std::map<std::string, bool> failing_;
+  std::map<std::string, bool> catching_up_;
   std::map<std::string, LeasedVersions> leased_;
 };
 
@@ -116,6 +118,18 @@ TEST_F(NodeLeaseTest, AWitnessTellsTheLeaderWhichProcessItVouchesFor) {
   network_.Cut("a", "test");
   Lead();
   EXPECT_THAT(leased_["b"], testing::Contains(testing::Key(PlaceOf({.info = infos_[0]}))));
+}
+
+TEST_F(NodeLeaseTest, AWitnessThatHasMovedIsCatchingUpUntilASaveListsItThere) {
+  nodes_[0]->Kill(/*power_cut=*/false);
+  nodes_[0]->set_address("elsewhere");
+  nodes_[0]->Start();
+  Lead();
+  EXPECT_TRUE(catching_up_["a"]);
+  catalog().members.at("a").node.info.address = "elsewhere";
+  ++catalog().stamp.revision.sequence;
+  Lead();
+  EXPECT_FALSE(catching_up_["a"]);
 }
 
 TEST_F(NodeLeaseTest, OneThatIsListedElsewhereHasNoVoteOfItsOwn) {
