@@ -134,16 +134,36 @@ def test_a_lone_spare_does_not_take_an_unstamped_copy_for_its_own(live: Cluster,
     live.assert_serves(1, REAL)
 
 
-@UNSTAMPED
-def test_a_spare_whose_seed_leads_it_to_the_copy_does_not_pass_that_on(live: Cluster, copy: Cluster) -> None:
+def lead_the_spare_to_the_copy(live: Cluster, copy: Cluster) -> str:
     spare, seed = spare_of(live), copy.processes()[SEATED[0]]["address"]
     file = live.config(spare)
     file.write_text(re.sub(r"(?m)^seeds = .*", f'seeds = ["{seed}"]', file.read_text()))
     leave_the_spare_alone_with_the_copy(live, copy)
     assert eventually(lambda: live.metric(spare, "sheaf_shard_version") > 1)
+    return spare
+
+
+@UNSTAMPED
+def test_a_spare_whose_seed_leads_it_to_the_copy_does_not_pass_that_on(live: Cluster, copy: Cluster) -> None:
+    spare = lead_the_spare_to_the_copy(live, copy)
     live.start(*SEATED)
     time.sleep(GOSSIP_S)
     live.start(*live.names("controller"))
+
+    assert eventually(lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare]])
+    assert [live.metric(name, "sheaf_shard_version") for name in SEATED] == [1, 1, 1]
+
+
+@UNSTAMPED
+def test_nor_if_etcd_is_lost_and_it_reports_first(live: Cluster, copy: Cluster) -> None:
+    spare = lead_the_spare_to_the_copy(live, copy)
+    copy.kill(*copy.processes())
+    live.kill(*live.names("etcd"))
+    for name in live.names("etcd"):
+        live.wipe(name)
+    live.start(*live.control_plane())
+    assert eventually(lambda: live.ask("status").code != "unavailable" and live.status()["version"] > 1)
+    live.start(*SEATED)
 
     assert eventually(lambda: [each["nodes"] for each in live.status()["other_histories"]] == [[spare]])
     assert [live.metric(name, "sheaf_shard_version") for name in SEATED] == [1, 1, 1]
