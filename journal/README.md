@@ -127,7 +127,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [one-rule-for-leases](one-rule-for-leases.md) | 2027-01-09 | A lease lasts 3 s from when most witnesses' own disks had stored nothing newer. | `src/shard/gossip.h`, `src/base/lease_clock.h` | Stands |
 | [histories-that-look-alike](histories-that-look-alike.md) | 2027-01-09 | Only recorded descent, or an administrator, chooses between histories. | `src/control/proof.h`, `src/shard/gossip.h` | Stands |
 | [undoing-each-rule](undoing-each-rule.md) | 2027-01-09 | Each of those rules has a test that fails without it. | `experiments/simulation-mutants` | Stands |
-| [losses-audited](losses-audited.md) | 2027-01-09 | What became of each loss that was listed, seen or suspected at `cb1553f8`. | | Stands |
+| [losses-audited](losses-audited.md) | 2027-01-10 | What became of each loss that was listed, seen or suspected at `cb1553f8`. | | Stands |
 | [cold-starts](cold-starts.md) | 2027-01-08 | A restarted witness catches up before it counts, and a cold start moves the numbers to the clock. | `src/control/proof.h`, `src/control/numbering.h` | Stands |
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
 | [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/engine/cluster_judge.h` | Stands |
@@ -201,7 +201,7 @@ The manual lists [what is still open](../README.md#known-issues).
 | [cost-of-release-0.2.0](cost-of-release-0.2.0.md) | 2027-01-09 | The main job before and after the fixes since `cb1553f8` |
 | [recording-real-disks](recording-real-disks.md) | 2027-01-09 | An outside record through power cuts, failing disks, restores and upgrades |
 | [recording-every-client](recording-every-client.md) | 2027-01-09 | An outside record with every client, clock steps, limits and models |
-| [seeds-that-fail](seeds-that-fail.md) | 2027-01-09 | Five simulated runs of 10,000 that fail, and what is known of each |
+| [seeds-that-fail](seeds-that-fail.md) | 2027-01-10 | Six simulated runs that failed, and what became of each |
 | [eased-tests](eased-tests.md), [input-tests-reviewed](input-tests-reviewed.md), [changed-tests-reviewed](changed-tests-reviewed.md) | 2027-01-07 | The verdict on each test that was eased after it failed |
 | [durability-rules-undone](durability-rules-undone.md) | 2027-01-09 | Which test fails without each rule of durability |
 | [later-tests-reviewed](later-tests-reviewed.md) | 2027-01-09 | The verdicts on tests that the fixes since `cb1553f8` changed last |

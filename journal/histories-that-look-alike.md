@@ -19,6 +19,7 @@ So each assumption was tried again, with one question: is there any evidence tha
 | etcd is lost, behind or [ahead](bugs/delta-lands-when-etcd-is-ahead.md) at a cold start | That is [a restore](bugs/delta-lands-on-restored-rows.md), since a power cut leaves etcd in step. |
 | The leader's clock is ahead of the restored nodes' | [Theirs went back](bugs/restores-with-old-clocks-share-numbers.md). |
 | Most witnesses' wall clocks leap | They may have [resumed from snapshots of memory](bugs/number-reused-memory-snapshot.md). |
+| With etcd lost, most witnesses have stayed where their own catalogs list them | A newer one that has their disks elsewhere [is a clone's](bugs/clones-spare-wins-lost-etcd.md). |
 | A folder has segments | [It is not empty](bugs/old-folder-counts-as-empty.md). |
 
 ## Options that lost
@@ -45,9 +46,11 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | The first, before a local cluster's version 1, which is then given again. | A new local cluster that is restarted. It is promised to start at 1. |
 | Every clock goes back with the disks, or machines publish before their clocks are set, and a number is given again (`ColdStart.KnownGapClocks…`). | The first start from those disks. Only chance can part them. |
 | A node that was left out of an unstamped restore brings back the later version. | The other disks went back by accident, and that node has the last copy of a confirmed version. |
-| A node whose file names an unstamped clone follows it, and brings its catalog while etcd is lost or the witnesses are away (`SpareWithACopysCatalog.KnownGap…`). | The witnesses had moved, and that node has the last record of a confirmed version. |
-| Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed. | The rest of the cluster is down. Reads must need no control plane. |
+| A node whose file names an unstamped clone follows it, and brings its catalog to others while the witnesses are away (`SpareWithACopysCatalog.KnownGap…`). | The witnesses had moved, and that node has the last record of a confirmed version. |
+| Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed (`KnownGapSoDoMostWitnesses…`). | The rest of the cluster is down. Reads must need no control plane. |
 | Witnesses that are only cut off are all started again from snapshots, and the originals vouch for each other (`LeaseTermsTest.KnownGap…`). | They were moved with their disks. |
+| Nodes with no leader follow a controller that runs on a copy of etcd, so a rehearsal's publish reaches them (`RecoveredCallerTest.KnownGap…`). | The controllers and etcd have moved. |
+| A new reader follows a rehearsal, which alone answers at its seeds. | It is the rehearsal's own reader, with the same file. |
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |
 | Publishing waits for a dead witness after a cold start, which [one reboot](bugs/one-reboot-makes-a-cold-start.md) can then cause. | The rebooted witness has an old disk, etcd is as old, and the dead one has the only record of a version. |

@@ -11,7 +11,7 @@ A model tester who wrote none of the code recorded `50b1e735`, and checked the r
 | Not tried | Go and Java, old clients, clocks, hosted shards |
 
 No answer was wrong, and no unmarked one was stale outside a restore in progress. The checker flagged seven items. The tester put four down to its recorder, and two to the load.
-In the seventh, a new client got `not_found` for its model in the middle of a restore, before any node had started.
+In the seventh, a new client got `not_found` for its model in the middle of a restore, before any node had started. That is [fixed](bugs/restore-denies-model-to-new-reader.md).
 
 The same tester's five finds all came from reading the code and aiming at it, and none from these runs.
 

@@ -1,10 +1,22 @@
-# Five seeds of 10,000 that fail
+# Six seeds that failed
 
-They failed at `fd3aecbd`. Four were replayed at `4f2aebcb` with `sheaf-sim --replay`, and fail there too. None shows a wrong answer or a lost version. No assertion was changed, and CI's seeds do not include them.
+2027-01-10
 
-| Seed | It says | What its trace shows |
+Five of 10,000 failed at `fd3aecbd`, and a sixth once those were mended, since a fix changes the draws. None showed a wrong answer or a lost version.
+`Simulation.SeedsThatOnceFailedPass` runs all six. A seed's run changes with the code, so each bug also has a scripted test.
+
+| Seed | It said | Outcome |
 |---|---|---|
-| 5001385, 5001483 | The leader does not hear every node | [An open bug](bugs/empty-node-joins-left-out-node.md) |
-| 1001012 | A node keeps files at rest | A failed sync left `copies.new` on a node that then had no copy, so no later write replaced it. The check allows that name, but not a ninth file. |
-| 5000893 | A rebuild with no faults failed | A node whose syncs had failed refused a draft with that error, 0.6 s after its disk was mended. Whether it should have recovered sooner is not traced. |
-| 5000812 | There is no cluster | The disks went back to their state at the founding, among foreign and old disks, and the leader ended with no catalog. Whether the run owed another `init` is not traced. |
+| 5001385, 5001483 | The leader does not hear every node | Fixed: [an empty node joined a left-out one](bugs/empty-node-joins-left-out-node.md). |
+| 1001012 | A node keeps files at rest | Fixed: [an unfinished list stayed](bugs/unfinished-list-stays.md). |
+| 5000893 | A rebuild with no faults failed | Fixed: [an old probe failed a new candidate](bugs/old-probe-fails-new-candidate.md). |
+| 5000812 | There is no cluster | The run was wrong. etcd had been erased and both disks wiped, so nothing knew of the cluster. A run now repeats `init` if no disk has a catalog or a witness record of one. |
+| 9000060 | A node is ready without a copy | The check was wrong. The version had been retired, and the node knew it. The check read the catalog that readers are shown, which follows a moment later. It now reads the one that the node acts on. |
+
+## The 10,000
+
+| From | 1 | 1,000,000 | 2,000,000 | 3,000,000 | 4,000,000 | 5,000,000 | 6,000,000 | 7,000,000 | 9,000,000 |
+|---|---|---|---|---|---|---|---|---|---|
+| Seeds | 2,500 | 1,500 | 1,000 | 1,000 | 1,000 | 2,000 | 400 | 200 | 400 |
+
+All pass with these fixes.

@@ -11,5 +11,7 @@ But then etcd is behind, and proof awaits every witness anyway. So it now waits 
 
 **Tests.** `SpareWithACopysCatalog.NorOneThatItReachesFirst`, `NorOneWhoseWitnesses…` and `PrevailsOnceTheirLossIsAccepted`. The test on real processes again lets the spare report first.
 
-**Left.** With etcd lost, nothing says where the witnesses were, and the spare [looks like the last to know a confirmed version](../histories-that-look-alike.md#what-is-left). `KnownGapDisplacesNothingWhileEtcdIsLost` shows it.
-Peers that ask the spare while no witness answers believe it too, as does a leader once their loss is accepted.
+**With etcd lost,** that had [its own fix](clones-spare-wins-lost-etcd.md).
+
+**Left.** While no witness answers, the spare [looks like the last to know a confirmed version](../histories-that-look-alike.md#what-is-left). Peers that ask it believe it, as does a leader that has lost etcd, or once the witnesses' loss is accepted.
+`KnownGapTakesNoOtherNodeAlongBeforeAWitnessReturns` shows it.

@@ -11,4 +11,6 @@ Doing so only if the record had gone back was rejected: an idle cluster's snapsh
 
 **Tests.** `LeaseTermsTest.AWitnessThatRestartsElsewhereGivesNoProofBesideASilentOne`, `NodeLeaseTest.OneThatIsListedElsewhereHasNoVoteOfItsOwn`.
 
+**Later,** a copy that started [just after the cut](copy-of-witness-beats-second-cut.md) got past this.
+
 **Left.** If *every* witness that is cut off is started elsewhere from a snapshot, or one at its own address, that [looks like a move or a restart](../histories-that-look-alike.md#what-is-left). `LeaseTermsTest.KnownGapNorDoCopiesOfAllTheSilentOnes` shows it.

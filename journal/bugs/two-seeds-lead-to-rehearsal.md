@@ -8,4 +8,4 @@
 
 **Tests.** `FirstViews.TwoSeedsNeedASecondOpinion…`, `DirectoryTest.AClientWhoseSeedsDisagreeGoesByTheLeader`.
 
-**Left.** If two of the rehearsal's nodes are all that answer within 200 ms, they [look like the last survivors](../histories-that-look-alike.md).
+**Left.** If two of the rehearsal's nodes are all that answer within 200 ms, they [look like the last survivors](../histories-that-look-alike.md#what-is-left). `test_a_new_reader_does_not_follow_a_rehearsal…` is expected to fail.

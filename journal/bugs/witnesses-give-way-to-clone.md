@@ -12,4 +12,4 @@ If the caller has replaced most of its witnesses, the node abstains until a lead
 **Tests.** `NodeLeaseTest.WitnessesWithNoLeaderDoNotGiveWay…` and `NorDoTheyFollowItsLeader`. The simulation's clones of a leaderless cluster had to have every witness, and may now have any disks.
 `RecoveredCallerTest.NodesWhoseLossWasAcceptedGiveWay…` demanded the belief, and now demands a seed's word.
 
-**Left.** A controller that has a copy of the catalog, and has heard no witness yet, looks like one that has moved. Nodes with no leader follow it, and it leads the live cluster with its rows.
+**Left.** A controller that has a copy of the catalog, and has heard no witness yet, looks like one that has moved. Nodes with no leader follow it, and it leads the live cluster with its rows. `RecoveredCallerTest.KnownGapItFollowsNoController…` shows it.

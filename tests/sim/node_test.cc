@@ -1,4 +1,5 @@
 // Scripted situations for the node agent.
+#include <gtest/gtest-spi.h>
 
 #include "model/read_messages.h"
 #include "protocol/draft_messages.h"
@@ -317,6 +318,13 @@ TEST_F(RecoveredCallerTest, ANodeThatHearsNobodyFollowsControllersThatAloneHaveM
   for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
   simulator_.RunFor(30s);
   EXPECT_TRUE(FollowsNotice());
+}
+
+// Open, since it looks like the last: journal/histories-that-look-alike.md.
+TEST_F(RecoveredCallerTest, KnownGapItFollowsNoControllerThatRunsOnACopyOfEtcd) {
+  simulator_.RunFor(30s);
+  const bool follows = FollowsNotice();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(follows), "follows");
 }
 
 TEST_F(RecoveredCallerTest, ANodeThatHasJustStartedTriesItsOwnControllersFirst) {
