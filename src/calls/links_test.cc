@@ -177,6 +177,18 @@ class ManyLinksTest : public testing::Test {
     }
     return count;
   }
+  // On the loop.
+  void Start(NotedCall& call, std::span<const PeerId> candidates) {
+    call.candidates = candidates;
+    call.wanted_by = call.deadline = Now() + 1h;
+    links_->caller().Start(call, Now());
+  }
+  // On the loop. Under a ration of one, it dials the first of `nodes` for `call`.
+  void SpendRation(NotedCall& call, const std::vector<PeerId>& nodes) {
+    links_->Keep(peers_, {.all = nodes, .ration = 1});
+    Start(call, std::span(nodes).first(1));
+    links_->DialNext();
+  }
   template <class Condition>
   void AwaitOnLoop(Condition condition) {
     Await([&] {
@@ -222,9 +234,7 @@ TEST_F(ManyLinksTest, WhileARouterServesAFallbackIsDialledOnlyForACallThatWaitsF
 
     const std::array<PeerId, 3> candidates = {70, 20, 90};
     NotedCall call;
-    call.candidates = candidates;
-    call.wanted_by = call.deadline = Now() + 1h;
-    links_->caller().Start(call, Now());
+    Start(call, candidates);
     EXPECT_TRUE(links_->caller().IsEarly(call));
     links_->DialNext();
     EXPECT_EQ(NodesDialled(), std::set<std::string>{"70"});
@@ -241,9 +251,7 @@ TEST_F(ManyLinksTest, UnderARationNodesAreDialledOnlyForCallsAndTakeThePlacesOfS
   });
   for (size_t i = 0; i < calls.size(); ++i) {
     loop_.Call([&] {
-      calls[i].candidates = std::span(nodes).subspan(i, 1);
-      calls[i].wanted_by = calls[i].deadline = Now() + 1h;
-      links_->caller().Start(calls[i], Now());
+      Start(calls[i], std::span(nodes).subspan(i, 1));
       links_->DialNext();
     });
     const auto is_in_reach = [&](const NotedCall& call) { return !links_->caller().IsOutOfReach(call); };
@@ -262,11 +270,7 @@ TEST_F(ManyLinksTest, UnderARationThatIsSpentAnIdleThreadGivesItsPlaceBack) {
   NotedCall call;
   const std::vector<PeerId> nodes = {1};
   loop_.Call([&] {
-    links_->Keep(peers_, {.all = nodes, .ration = 1});
-    call.candidates = nodes;
-    call.wanted_by = call.deadline = Now() + 1h;
-    links_->caller().Start(call, Now());
-    links_->DialNext();
+    SpendRation(call, nodes);
     links_->caller().Cancel(call);
     EXPECT_EQ(NodesDialled().size(), 1);
   });
@@ -281,15 +285,8 @@ TEST_F(ManyLinksTest, UnderARationThatIsSpentAnIdleThreadGivesItsPlaceBack) {
 TEST_F(ManyLinksTest, UnderARationANodeThatHasJustBeenCalledKeepsItsPlaceHoweverLongItWasIdle) {
   std::array<NotedCall, 3> calls;
   const std::vector<PeerId> nodes = wanted_.all;
-  const auto start = [&](NotedCall& call, size_t node) {
-    call.candidates = std::span(nodes).subspan(node, 1);
-    call.wanted_by = call.deadline = Now() + 1h;
-    links_->caller().Start(call, Now());
-  };
   loop_.Call([&] {
-    links_->Keep(peers_, {.all = nodes, .ration = 1});
-    start(calls[0], 0);
-    links_->DialNext();
+    SpendRation(calls[0], nodes);
     links_->caller().Cancel(calls[0]);
   });
   AwaitOnLoop([&] { return links_->any_connected(); });
@@ -297,8 +294,8 @@ TEST_F(ManyLinksTest, UnderARationANodeThatHasJustBeenCalledKeepsItsPlaceHowever
   loop_.Call([&] {
     const Time called_at = Now();
     const bool was_connected = links_->any_connected();
-    start(calls[1], 0);
-    start(calls[2], 1);
+    Start(calls[1], std::span(nodes).subspan(0, 1));
+    Start(calls[2], std::span(nodes).subspan(1, 1));
     links_->DialNext();
     EXPECT_TRUE(links_->any_connected() || !was_connected || Now() - called_at >= HedgedCaller::kSilence);
     links_.reset();
@@ -317,13 +314,7 @@ TEST_F(ManyLinksTest, UnderARationANodeWhoseReplyIsArrivingKeepsItsPlace) {
   peers_[1].info.address = node->address();
   const std::vector<PeerId> nodes = {1};
   NotedCall call;
-  loop_.Call([&] {
-    links_->Keep(peers_, {.all = nodes, .ration = 1});
-    call.candidates = nodes;
-    call.wanted_by = call.deadline = Now() + 1h;
-    links_->caller().Start(call, Now());
-    links_->DialNext();
-  });
+  loop_.Call([&] { SpendRation(call, nodes); });
   AwaitOnLoop([&] { return links_->any_connected(); });
   loop_.Call([&] { links_->caller().Cancel(call); });  // or it would be dialled again
   std::this_thread::sleep_for(500ms);
