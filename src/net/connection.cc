@@ -220,9 +220,7 @@ Status Connection::Receive() try {
     reader_.Received(size);
     return {};
   }
-  if (const int64_t unix_s = time(nullptr);
-      (unix_s >= review_unix_s_ || loop_->turn_began() >= review_at_) && !handshaking_)
-    SHEAF_TRY(ReviewCertificates(unix_s));
+  if (!handshaking_ && IsReviewDue(loop_->turn_began())) SHEAF_TRY(ReviewCertificates());
   const Buffer input(open_ ? kTlsReadBytes : kHandshakeReadBytes);
   SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
   if (size > 0) tls_->Feed(input.Share(0, size));
@@ -254,24 +252,33 @@ Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
   return SocketError();
 }
 
-Status Connection::ReviewCertificates(int64_t unix_s) {
-  const Grant& own = keys_->own;
-  const std::shared_ptr<const Keys> latest = security_.keys();
-  const Grant peer = latest->ends->Limit(peer_grant_);
-  Status valid = own.CheckExpiry();
+bool Connection::IsReviewDue(Time now) const {
+  return tls_ && (now >= review_at_.load() || time(nullptr) >= review_unix_s_);
+}
+
+Result<int64_t> Connection::JudgeCertificates(const Keys& latest) const try {
+  const Grant peer = latest.ends->Limit(peer_grant_);
+  Status valid = keys_->own.CheckExpiry();
   if (valid.ok()) valid = peer.CheckExpiry();
   if (!valid.ok()) {
     ExpiredCertificates().Add();
     return valid;
   }
+  if (&latest != keys_.get() && !latest.Trusts(peer_grant_))
+    return Error(Code::kUnavailable, "the authority of ", peer_grant_.holder, " is no longer trusted");
+  return std::min(keys_->own.expires_unix_s, peer.expires_unix_s);
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
+}
+
+Status Connection::ReviewCertificates() {
+  const int64_t unix_s = time(nullptr);
+  const Grant& own = keys_->own;
+  const std::shared_ptr<const Keys> latest = security_.keys();
+  SHEAF_ASSIGN(review_unix_s_, JudgeCertificates(*latest));
   Random random(Mix(Now().time_since_epoch().count()));
   review_at_ = Now() + std::chrono::seconds(1 + random.Below(kLongestReviewS));
-  review_unix_s_ = std::min(own.expires_unix_s, peer.expires_unix_s);
-  if (latest == keys_) return {};
-  if (!latest->Trusts(peer_grant_))
-    return Error(Code::kUnavailable, "the authority of ", peer_grant_.holder, " is no longer trusted");
-
-  if (!open_) return {};
+  if (latest == keys_ || !open_) return {};
   const Grant& renewed = latest->own;
   if (!renewed.SameButForExpiry(own) || latest->ends->Limit(own).is_revoked()) {
     outdated_unix_s_ = unix_s;
@@ -281,7 +288,7 @@ Status Connection::ReviewCertificates(int64_t unix_s) {
   }
   if (outdated_unix_s_) {
     outdated_ = unix_s >= *outdated_unix_s_;
-    review_unix_s_ = std::min(review_unix_s_, *outdated_unix_s_);
+    review_unix_s_ = std::min(review_unix_s_.load(), *outdated_unix_s_);
   }
   return {};
 }
@@ -333,6 +340,8 @@ Status Connection::AwaitRest(size_t frame_bytes) {
 // Records are opened only as the next frame needs them. So its size is known in time to give it a buffer that
 // fits, and its handler runs while it is still in the cache.
 Status Connection::Deliver() {
+  // These frames may have waited through a pause.
+  if (open_ && IsReviewDue(loop_->turn_began())) SHEAF_TRY(JudgeCertificates(*security_.keys()));
   while (socket_.valid() && !PauseIfCongested()) {
     SHEAF_ASSIGN(const std::optional<FrameHeader> header, reader_.Peek());
     if (header) SHEAF_TRY(Admit(*header));
@@ -466,6 +475,8 @@ void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code
   const std::lock_guard lock(mutex_);
   if (closed_) return;
   if (open_) {
+    // Only what arrives brings a review about.
+    if (tls_ && IsReviewDue(Now()) && !JudgeCertificates(*security_.keys()).ok()) return Abort();
     if (AnnounceChange()) Transmit(header, payload.bytes);
     return;
   }

@@ -27,9 +27,9 @@ class TlsStream;
 //
 // It opens once each side has accepted the other's Hello. A refusal closes it with kUnavailable, as any other
 // failure to connect does, and no call has then been sent.
-// Once either side's certificate has expired, it ends as soon as anything arrives. So it does within
-// seconds of its peer's authority being removed. If its own certificate has been renewed, it ends at a random
-// time before the old one expires, so that not all connections end together.
+// Once either side's certificate has expired, it ends as soon as anything arrives or is sent. So it does
+// within seconds of its peer's authority being removed. If its own certificate has been renewed, it ends at a
+// random time before the old one expires, so that not all connections end together.
 //
 // An accepted connection applies back-pressure. It stops handing frames over while too much output is unsent
 // or too much input is on loan, so a peer that floods or stops reading holds a bounded amount of memory.
@@ -137,7 +137,10 @@ class Connection final : public EventLoop::Watcher,
   Status Begin(Fd socket);
   Status Receive();
   Result<size_t> ReceiveInto(std::span<std::byte> space);
-  Status ReviewCertificates(int64_t unix_s);
+  // Any thread may call these two, once it is open. The second returns when the first certificate ends.
+  bool IsReviewDue(Time now) const;
+  Result<int64_t> JudgeCertificates(const Keys& latest) const;
+  Status ReviewCertificates();
   Status AdvanceHandshake();
   Result<bool> OpenRecord();
   Status Admit(const FrameHeader& header);
@@ -216,8 +219,8 @@ class Connection final : public EventLoop::Watcher,
   std::atomic<size_t> unsent_bytes_ = 0;
   // Every call touches these, so they lie together.
   bool outdated_ = false;
-  Time review_at_;             // by the steady clock, since the other may be set back
-  int64_t review_unix_s_ = 0;  // or sooner, at a certificate's date
+  std::atomic<Time> review_at_{};           // by the steady clock, since the other may be set back
+  std::atomic<int64_t> review_unix_s_ = 0;  // or sooner, at a certificate's date
   std::atomic<size_t> borrowed_bytes_ = 0;
   CallerMeter meter_;
 };
