@@ -471,11 +471,18 @@ EtcdInspection InspectEtcd(const EtcdOptions& options) {
       certificate = ServersCertificate(context);
       return status;
     };
-    const grpc::StatusCode code = (*members)->Once(ask, kFirstAttemptTimeout).error_code();
+    const grpc::Status answer = (*members)->Once(ask, kFirstAttemptTimeout);
+    const grpc::StatusCode code = answer.error_code();
     all_refuse = all_refuse && code == grpc::UNAVAILABLE;
     if (code == grpc::OK && IsUnsafeEtcdRelease(response.version())) {
       found.troubles.push_back(Cat("etcd at ", member.address, " is release ", response.version(),
                                    ", which can lose commits: upgrade it to at least 3.4.22, or 3.5.6"));
+    }
+    // gRPC tells no more of a certificate that it refused than these words of OpenSSL's.
+    if (answer.error_message().find("certificate verify failed") != std::string::npos) {
+      found.first_end_unix_s = std::min<int64_t>(found.first_end_unix_s, time(nullptr));
+      found.troubles.push_back(
+          Cat("the certificate of etcd at ", member.address, " has expired, or etcd_ca lacks its authority"));
     }
     const Result<int64_t> end_unix_s = EndUnixSeconds(certificate);
     if (!end_unix_s.ok()) continue;

@@ -28,9 +28,10 @@ Result<std::unique_ptr<KvStore>> ConnectToEtcd(const EtcdOptions& options);
 bool IsUnsafeEtcdRelease(const std::string& release);
 
 struct EtcdInspection {
-  // Which endpoints run such a release or show a certificate that ends soon, or that all refuse a connection.
+  // Which endpoints run such a release or show a certificate that ends soon or is refused, or that all refuse
+  // a connection.
   std::vector<std::string> troubles;
-  int64_t first_end_unix_s = INT64_MAX;  // Of the certificates of those that answered.
+  int64_t first_end_unix_s = INT64_MAX;  // Of their certificates. One that is refused ends now.
 };
 // It blocks for a few seconds at most.
 EtcdInspection InspectEtcd(const EtcdOptions& options);

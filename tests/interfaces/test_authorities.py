@@ -1,5 +1,6 @@
 """Clusters whose certificates come from a company's own tools."""
 
+import math
 import re
 import shutil
 import subprocess
@@ -16,7 +17,7 @@ import pytest
 import sheaf
 from tests.interfaces.grpc_caller import Caller, load_messages
 from tests.interfaces.reading import reading
-from tests.interfaces.support import SHEAF, run, running_cluster, wait_until
+from tests.interfaces.support import SHEAF, Cluster, run, running_cluster, wait_until
 
 ROWS = np.array([[1, 2, 3]], np.uint8)
 BRIEF_S = 20
@@ -119,7 +120,7 @@ def test_expiry_ends_a_grpc_readers_lookups_and_a_servers_readiness(tmp_path: Pa
         sheaf.publish(cluster, {"t": ROWS})
         run(SHEAF, "cluster", "stop", "--dir", cluster.folder, "router-1")
         shorten(cluster.folder / "certs", "reader", tmp_path / "reader")
-        # The running router would take the same files up.
+#The running router would take the same files up.
         shutil.copytree(cluster.folder / "certs", cluster.folder / "brief")
         shorten(cluster.folder / "brief", "router", tmp_path / "router")
         config = cluster.folder / "config" / "router-1.toml"
@@ -265,11 +266,18 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
         renewed = Caller(cluster, messages, cluster.certificate("reader"))
         leaked = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
         with renewed.channel, leaked.channel, former.channel, standby.channel:
-            # They are made to dial again, which would bring a caller's new certificate.
+#They are made to dial again, which would bring a caller's new certificate.
             for caller in former, standby:
                 assert caller.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
             assert renewed.lookup(("t", [0]), min_version=0).complete
             assert leaked.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
+
+
+def end_for_etcd(cluster: Cluster) -> float:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(f"http://{cluster.processes('controller')[0]['http_address']}/metrics") as page:
+        ends = re.findall(r"(?m)^sheaf_etcd_certificate_expiry\w* (.*)", page.read().decode())
+    return float(ends[0]) if ends else math.inf
 
 
 @pytest.mark.parametrize(
@@ -287,14 +295,16 @@ def test_a_controller_says_that_a_certificate_for_etcd_ends_soon(
         for action in ("stop", "start"):
             run(SHEAF, "cluster", action, "--dir", cluster.folder, name)
         wait_until(lambda: warning in str(cluster.status()["warnings"]))
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        wait_until(lambda: time.time() < end_for_etcd(cluster) < time.time() + 3 * 86_400)
 
-        def gauge_says_so() -> bool:
-            with direct.open(f"http://{cluster.processes('controller')[0]['http_address']}/metrics") as page:
-                ends = re.findall(r"(?m)^sheaf_etcd_certificate_expiry\w* (.*)", page.read().decode())
-            return [time.time() < float(end) < time.time() + 3 * 86_400 for end in ends] == [True]
 
-        wait_until(gauge_says_so)
+def test_it_still_says_so_once_the_certificate_of_etcd_has_expired(tmp_path: Path) -> None:
+    with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0) as cluster:
+        wait_until(lambda: end_for_etcd(cluster) < math.inf)
+#Open connections to etcd outlast it.
+        shorten(cluster.folder / "certs" / "etcd", "member", tmp_path / "scratch", seconds=1)
+        wait_until(lambda: "has expired" in str(cluster.status()["warnings"]))
+        wait_until(lambda: end_for_etcd(cluster) <= time.time())
 
 
 def test_status_warns_of_half_a_pair_for_etcd(tmp_path: Path) -> None:
