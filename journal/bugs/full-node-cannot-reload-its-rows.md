@@ -1,16 +1,26 @@
 # A node that was filled to the brim could not load its rows again
 
-**Open in part.** Found by a model tester of [the bound on loads](reload-gets-node-killed.md). A node with a `memory_limit_bytes` of 92% of its 192 MiB took tables until it refused one.
-After a restart it set them all aside, and served none in 40 s, or the kernel killed it, as before that bound. The default limit held.
+**Found by** a model tester of [the bound on loads](reload-gets-node-killed.md), which caused it. A node with a `memory_limit_bytes` of 92% of its 192 MiB took tables until it refused one.
+After a restart it set them all aside, and served none in 40 s, or the kernel killed it, as before that bound. We found the last three causes below.
 
-**Cause.** A load has the same bound as a publish, and needs more: it reads a table on each core, each with room of its own that nobody counts, and so did each retry.
+**Cause.** A load had the same bound as a publish, and needs more.
 
-**Fix.** A load takes a further thread only for each 16 MiB that its tables will leave free. Tables that still found no room are loaded again by one thread.
-The tester's script then passed 9 runs of 9, at 92% and 100%. The second step alone was not enough: one run in six was still killed.
+| A load also needs | Fix |
+|---|---|
+| Room for each thread's reads | It takes a further thread only for each 16 MiB that its tables will leave. Tables that found no room are loaded again by one. |
+| A few MiB for one thread, and new index pages, which are emptier than grown ones | It may use half of the ledger's margin. No limit lets rows take the last sixteenth of what that margin leaves. |
+| The IDs of a table's deltas, up to a sixth of the table | They are charged. If they do not fit, it takes them a share at a time. |
+| The retired version at which a held one branched, with rows that neither branch has | If that leaves a table out, it loads again, and builds each branch beside its nearest relative. |
+| A whole second table, to bring one copy back beside its relatives | It compares the disk with the relative, and takes memory only for the rows that differ. |
 
-**Cost.** A node that is nearly full restarts more slowly.
+**What failed.** The first row alone left a load 2 MiB short in three runs of nine. Half of the margin is 3.1% of a container, and the indexes of 4-byte rows can grow by more.
 
-**Left.** One thread can still need a little more than the publish did. In three of those runs a first load was 2 MiB short, and a retry served. Nothing makes sure that one does.
-Letting loads use half of the ledger's margin is left to try.
+**In a real cgroup** (v1), a lone node took publishes until it refused 300 KB, and was restarted. Its limit was the whole container. Each figure is one run on a busy machine.
 
-**Tests.** `Loader.UsesNoThreads…` and `TriesAgainAlone…`. `KnownGapAFullNodeLoads…` is expected to fail.
+RESULTS
+
+**Cost.** A limit above 88% of a container is cut to that. A node that is nearly full restarts more slowly: 6 to 9 s for the held branch, at `-O1`. One such restart was not over after 30 s, with over 100 runnable threads on the machine. It logged no shortage, and the next 21 did not repeat it.
+
+**Left.** Nothing proves that every history fits. The branch points of current versions keep their dead rows as free slots, if those versions load, and an unrelated older version loads after them.
+
+**Tests.** `Loader.UsesNoThreads…`, `TriesAgainAlone…`, `AFullNodeLoads…`, `NoLimitLetsRows…` and `ACopyThatComesBack…`, and `Footprint.AFullNodeLoadsTheIds…`.

@@ -59,6 +59,28 @@ bool IsTimeToTrim() {
   return now - last >= kLeastTrimInterval && trimmed_at.compare_exchange_strong(last, now);
 }
 
+size_t RoomBelow(size_t bytes) { return bytes - std::min(bytes, counted + uncounted); }
+
+size_t UsableToReturn() { return UsableMemory() + kMargin.bytes() / 2; }
+
+Status CheckRoomBelow(size_t (*usable)(), size_t bytes, size_t spare_bytes) {
+  const size_t needed = bytes + spare_bytes;
+  // With no limit of a group, there is nothing to measure.
+  if (is_server && ServerLimits().used_bytes > 0) {
+    if ((asked_since_reading += bytes) > kAskedPerReading.bytes()) Measure();
+    if (needed > RoomBelow(usable()) && needed + counted <= usable() && IsTimeToTrim()) {
+      Bytes::EmptyPool();
+      malloc_trim(0);
+      Measure();
+    }
+  }
+  const size_t room = RoomBelow(usable());
+  if (needed <= room) return {};
+  return Error(Code::kOverloaded, "short of memory: this needs ", (needed >> 20) + 1,
+               " MiB, and the server has ", room >> 20, " MiB left of its limit of ",
+               ServerLimits().memory_bytes >> 20, " MiB");
+}
+
 }  // namespace
 
 void ReviewServerLimits() {
@@ -74,10 +96,9 @@ void NoteServerLimits(const CgroupLimits& limits) { Note(limits, 0); }
 
 size_t UsableMemory() { return ServerLimits().memory_bytes - kMargin.bytes(); }
 
-size_t MemoryRoom() {
-  const size_t usable = UsableMemory();
-  return usable - std::min(usable, counted + uncounted);
-}
+size_t MemoryRoom() { return RoomBelow(UsableMemory()); }
+
+size_t RoomToReturn() { return RoomBelow(UsableToReturn()); }
 
 void CountMemory(ptrdiff_t change) { counted += static_cast<size_t>(change); }
 
@@ -87,21 +108,11 @@ void CountResidentMemory(ptrdiff_t change) {
 }
 
 Status CheckMemoryRoom(size_t bytes, size_t spare_bytes) {
-  const size_t needed = bytes + spare_bytes;
-  // With no limit of a group, there is nothing to measure.
-  if (is_server && ServerLimits().used_bytes > 0) {
-    if ((asked_since_reading += bytes) > kAskedPerReading.bytes()) Measure();
-    if (needed > MemoryRoom() && needed + counted <= UsableMemory() && IsTimeToTrim()) {
-      Bytes::EmptyPool();
-      malloc_trim(0);
-      Measure();
-    }
-  }
-  const size_t room = MemoryRoom();
-  if (needed <= room) return {};
-  return Error(Code::kOverloaded, "short of memory: this needs ", (needed >> 20) + 1,
-               " MiB, and the server has ", room >> 20, " MiB left of its limit of ",
-               ServerLimits().memory_bytes >> 20, " MiB");
+  return CheckRoomBelow(UsableMemory, bytes, spare_bytes);
+}
+
+Status CheckRoomToReturn(size_t bytes, size_t spare_bytes) {
+  return CheckRoomBelow(UsableToReturn, bytes, spare_bytes);
 }
 
 bool MemoryAccount::IsAssured(size_t bytes, bool is_large) const {

@@ -38,6 +38,9 @@ void CountResidentMemory(ptrdiff_t change);
 // kOverloaded, with the figures, unless there is room for `bytes` and `spare_bytes` more. Now and then it
 // measures afresh, and has the allocator give back what is free before it refuses.
 Status CheckMemoryRoom(size_t bytes, size_t spare_bytes = 0);
+// The same two with half of the margin, for what once fitted and comes back after a restart.
+size_t RoomToReturn();
+Status CheckRoomToReturn(size_t bytes, size_t spare_bytes = 0);
 
 // One use of memory. It may always have a little, so that no other use can stop it altogether. Beyond that it
 // leaves room in proportion to what it has, and more of it for a large holder, so those are refused first.

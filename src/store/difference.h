@@ -1,4 +1,4 @@
-// How two snapshots differ, for compaction, repair and loading.
+// How two snapshots differ, for compaction, repair and repacking.
 #pragma once
 
 #include <cstdint>

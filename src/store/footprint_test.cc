@@ -86,6 +86,26 @@ TEST(Footprint, ALongListOfDeletesTakesLittleMemoryAndIsChargedForIt) {
   EXPECT_EQ(PublishDeletes(node, 3, 3'000'000).code(), Code::kNoSpace);
 }
 
+TEST(Footprint, AFullNodeLoadsTheIdsOfItsDeltasWithinItsContainer) {
+  Node node({.memory_limit_bytes = PageHeap::kDefaultLimit});
+  Node source;
+  ASSERT_OK(source.Publish(1, 0, {{"t", Fill(kReplace, 1, 10, 104)}}));
+  ASSERT_OK(source.Publish(2, 1, {{"t", Fill(kPatch, 2, 163'000, 104)}}));
+  for (const uint64_t number : {1, 2}) ASSERT_OK(Fetch(source, node, number, number - 1, 20'000));
+  node.Drop(1);
+  source.store.reset();
+  node.store.reset();
+  const TestMemoryLimit container(20);
+  const size_t unused_margin = ServerLimits().memory_bytes - RoomToReturn();
+  const size_t before = BytesFromMalloc();
+  bool fitted = true;
+  node.env.on_read = [&] { fitted &= BytesFromMalloc() <= before + RoomToReturn() + unused_margin; };
+  node.Restart();
+  node.env.on_read = nullptr;
+  EXPECT_TRUE(fitted);
+  EXPECT_TRUE(node.ServesAll());
+}
+
 TEST(Footprint, ASweepDoesNotHoldAllOfATablesIds) {
   constexpr size_t kShortRows = 400'000;
   Node source;

@@ -4,7 +4,6 @@
 
 #include "base/memory_ledger.h"
 #include "base/status.h"
-#include "store/difference.h"
 #include "store/table_builder.h"
 #include "store/table_stream.h"
 
@@ -34,17 +33,20 @@ Layer RootOf(const Chain& chain) { return chain.empty() ? Layer() : chain.front(
 class TableLoader {
  public:
   TableLoader(SegmentShelf& shelf, PageHeap& heap, TableStreamer& streamer, LoadedTables loaded)
-      : heap_(heap), streamer_(streamer), builder_(shelf, heap), loaded_(std::move(loaded)) {}
+      : streamer_(streamer), builder_(shelf, heap), loaded_(std::move(loaded)) {}
 
-  void LoadAll(Family& family) {
+  // A fork is quick to build on, but may have rows that none of its branches does. Returns whether it tried
+  // one.
+  bool LoadAll(Family& family, bool with_forks) {
     std::ranges::stable_sort(family, {}, &Place::chain);
     std::set<Chain> forks;
-    for (size_t i = 0; i + 1 < family.size(); ++i) {
+    for (size_t i = 0; with_forks && i + 1 < family.size(); ++i) {
       const Chain& chain = family[i]->chain();
       const size_t common = CommonLayers(chain, family[i + 1]->chain());
       if (common > 0 && common < chain.size() && !Has(chain))
         forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
     }
+    const bool has_forks = !forks.empty();
     for (size_t i = 0; i < family.size(); ++i) {
       Place& place = *family[i];
       while (!forks.empty() && *forks.begin() < place.chain())
@@ -52,6 +54,7 @@ class TableLoader {
       place.outcome = Load(place.chain(), place.table());
       DropSpentForks(std::span(family).subspan(i + 1));
     }
+    return has_forks;
   }
 
  private:
@@ -97,30 +100,30 @@ class TableLoader {
 
   // As a delta on a relative, if one is loaded. `table` is what the result should be, if that is known.
   Result<Snapshot::Handle> Build(const Chain& chain, uint32_t row_bytes, const CopyTable* table) {
-    const Snapshot* parent = nullptr;
-    size_t parent_layers = 0;
-    const Snapshot* sibling = nullptr;
-    for (auto entry = std::reverse_iterator(loaded_.lower_bound(chain));
-         entry != loaded_.rend() && parent == nullptr; ++entry) {
-      const auto& [other, snapshot] = *entry;
-      if (chain.empty() || other.front() != chain.front() || snapshot->row_bytes() != row_bytes) break;
-      if (sibling == nullptr) sibling = snapshot.get();
-      if (!Extends(chain, other)) continue;
-      parent = snapshot.get();
-      parent_layers = other.size();
+    struct Relative {
+      const Snapshot* snapshot = nullptr;
+      size_t common_layers = 0;
+    };
+    Relative parent;
+    Relative other_kin;
+    for (const auto& [other, snapshot] : loaded_) {
+      const size_t common = snapshot->row_bytes() == row_bytes ? CommonLayers(chain, other) : 0;
+      Relative& nearest = common == other.size() ? parent : other_kin;
+      if (common > nearest.common_layers) nearest = {snapshot.get(), common};
     }
-    Snapshot::Handle built;
-    if (parent == nullptr && table != nullptr) {
-      SHEAF_ASSIGN(built, streamer_.Load(chain, *table));
+    if (other_kin.common_layers > parent.common_layers) {
+      Result<Snapshot::Handle> built = builder_.BuildBeside(*other_kin.snapshot, chain);
+      if (built.status().code() != Code::kCorrupt) return built;  // That may be the relative's fault.
     }
-    if (built == nullptr) {
-      SHEAF_ASSIGN(built, builder_.Build(row_bytes, parent, std::span(chain).subspan(parent_layers)));
+    if (parent.snapshot != nullptr)
+      return builder_.Build(row_bytes, parent.snapshot, std::span(chain).subspan(parent.common_layers));
+    if (table != nullptr) {
+      SHEAF_ASSIGN(const Snapshot::Handle streamed, streamer_.Load(chain, *table));
+      if (streamed != nullptr) return streamed;
     }
-    if (parent != nullptr || sibling == nullptr) return built;
-    return Transplant(heap_, *built, sibling, sibling);
+    return builder_.Build(row_bytes, nullptr, chain);
   }
 
-  PageHeap& heap_;
   TableStreamer& streamer_;
   TableBuilder builder_;
   LoadedTables loaded_;
@@ -153,6 +156,7 @@ void LoadFamilies(Env& env, PageHeap& heap, size_t threads, std::map<Layer, Fami
     uint64_t bytes;
     Family family;
     LoadedTables loaded;
+    bool has_forks = false;
   };
   std::vector<Job> jobs;
   uint64_t all_bytes = 0;
@@ -166,29 +170,34 @@ void LoadFamilies(Env& env, PageHeap& heap, size_t threads, std::map<Layer, Fami
   // The small ones then keep the disk busy while the large ones are indexed.
   std::ranges::stable_sort(jobs, std::greater(), &Job::bytes);
 
-  const auto load_with = [&](size_t crew_size) {
+  const auto load_with = [&](size_t crew_size, bool with_forks, const auto& is_chosen) {
+    std::vector<Job*> chosen;
+    for (Job& job : jobs) {
+      if (!is_chosen(job)) continue;
+      chosen.push_back(&job);
+      for (Place* place : job.family) place->outcome = Snapshot::Handle();
+    }
     Crew crew(crew_size);
     SegmentShelf shelf(env, /*cold=*/true);
     TableStreamer streamer(shelf, heap, crew);
-    std::ignore = crew.ForEach(jobs.size(), [&](size_t i) {
-      TableLoader(shelf, heap, streamer, jobs[i].loaded).LoadAll(jobs[i].family);
+    std::ignore = crew.ForEach(chosen.size(), [&](size_t i) {
+      Job& job = *chosen[i];
+      job.has_forks = TableLoader(shelf, heap, streamer, job.loaded).LoadAll(job.family, with_forks);
       return Status();
     });
   };
   const size_t crew_size =
       std::min<uint64_t>({threads, all_bytes / kLeastBytesPerThread + 1, room / kMemoryPerThread + 1});
-  load_with(crew_size);
-  if (crew_size == 1) return;
+  load_with(crew_size, /*with_forks=*/true, [](const Job&) { return true; });
 
-  // The threads may have needed more than that.
-  const auto lacked_room = [](const Place* place) {
-    return place->outcome.status().code() == Code::kNoSpace;
+  // What is quick takes more room: first the threads, and then the forks.
+  const auto lacked_room = [](const Job& job) {
+    return std::ranges::any_of(
+        job.family, [](const Place* place) { return place->outcome.status().code() == Code::kNoSpace; });
   };
-  std::erase_if(jobs, [&](const Job& job) { return std::ranges::none_of(job.family, lacked_room); });
-  for (const Job& job : jobs) {
-    for (Place* place : job.family) place->outcome = Snapshot::Handle();
-  }
-  load_with(1);
+  if (crew_size > 1) load_with(1, /*with_forks=*/true, lacked_room);
+  if (std::ranges::any_of(jobs, lacked_room) && std::ranges::any_of(jobs, &Job::has_forks))
+    load_with(1, /*with_forks=*/false, [&](const Job& job) { return job.has_forks || lacked_room(job); });
 }
 
 Result<HeldCopy> Assemble(const CopyRecord& record, std::span<const Place> places) {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
@@ -59,15 +58,56 @@ TEST(Loader, TriesAgainAloneIfItsThreadsLeftNoRoom) {
   EXPECT_THAT(node.store->Reload(std::array{Key(1)}), testing::SizeIs(1));
 }
 
-// Open, so this is expected to fail: journal/bugs/full-node-cannot-reload-its-rows.md.
-TEST(Loader, KnownGapAFullNodeLoadsThoughThatTakesALittleOfTheMargin) {
+TEST(Loader, AFullNodeLoadsThoughThatTakesALittleOfTheMargin) {
   const TestMemoryLimit container(32, /*used_mebibytes=*/11);
   Node node({.memory_limit_bytes = 32 << 20});
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
   node.store.reset();
   TestMemoryLimit::Set(32, 12);
-  const size_t lost = node.Restart().lost.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
+  EXPECT_THAT(node.Restart().findings, testing::IsEmpty());
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_EQ(node.Publish(2, 1, {{"t", Delta(2)}}).code(), Code::kNoSpace);
+}
+
+TEST(Loader, NoLimitLetsRowsTakeTheRoomThatLoadingThemNeeds) {
+  const TestMemoryLimit container(20);
+  Node node({.memory_limit_bytes = 20 << 20});
+  ASSERT_LT(MemoryForRows(kRows, kRowBytes), UsableMemory());
+  EXPECT_EQ(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}).code(),
+            Code::kNoSpace);
+}
+
+// Both branches have replaced rows of their retired base, whose memory later deltas have used.
+TEST(Loader, AFullNodeLoadsBranchesWithoutTheRowsThatNoneHas) {
+  constexpr size_t kReplaced = kRows / 4;
+  constexpr size_t kSteps = 10;
+  const TestMemoryLimit container(28);
+  Node node({.memory_limit_bytes = 28 << 20});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  Change held = Fill(TableAction::kPatch, 2, kReplaced, kRowBytes);
+  held.deletes = {kRows - 1};
+  ASSERT_OK(node.Publish(2, 1, {{"t", held}}));
+  for (uint64_t step = 0, base = 1; step < kSteps; base = 3 + step++) {
+    Change change = Fill(TableAction::kPatch, 3, kReplaced / kSteps, kRowBytes, step, kSteps);
+    change.deletes = {kRows - 2 - step};
+    ASSERT_OK(node.Publish(3 + step, base, {{"t", change}}));
+    node.Drop(base);
+  }
+  EXPECT_THAT(node.Restart().findings, testing::IsEmpty());
+  EXPECT_TRUE(node.ServesAll());
+}
+
+TEST(Loader, ACopyThatComesBackNeedsRoomOnlyForWhatItsRelativeLacks) {
+  const TestMemoryLimit container(24);
+  Node node({.memory_limit_bytes = 24 << 20});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  for (const uint64_t version : {2, 3}) ASSERT_OK(node.Publish(version, 1, {{"t", Delta(version)}}));
+  for (const uint64_t version : {1, 2, 3}) {
+    node.store->Unload(Key(version));
+    EXPECT_THAT(node.store->Reload(std::array{Key(version)}), testing::SizeIs(1)) << version;
+    ASSERT_TRUE(node.ServesAll());
+    if (version == 1) node.Drop(1);
+  }
 }
 
 TEST(Loader, TakesALargeTableWithRepeatedRowsAndNoticesDamageInIt) {

@@ -5,13 +5,6 @@
 #include "store/repack.h"
 
 namespace sheaf {
-namespace {
-
-// What is on the disk loads above the store's limit, but not above the server's: the kernel would end it at
-// every start.
-constexpr uint64_t kAllThatTheServerHas = UINT64_MAX;
-
-}  // namespace
 
 Result<std::unique_ptr<ShardStore>> ShardStore::OpenFirst(Env& env, const StoreOptions& options,
                                                           std::span<const CopyKey> first) {
@@ -57,7 +50,7 @@ Status LocalStore::Recover(std::span<const CopyKey> first) {
       }
       aside_.IsRejected(record) ? aside_.Add(record) : unloaded_.copies.push_back(record);
     }
-    heap_->set_limit_bytes(kAllThatTheServerHas);
+    heap_->set_limit_bytes(PageHeap::kLoadingLimit);
     loaded_early_ = LoadFirstCopies(env_, *heap_, options_.threads, unloaded_, first, copies_);
     Publish();
   }
@@ -85,7 +78,7 @@ Damage LocalStore::LoadRest() {
 
 // The store's limit holds only beside a draft, which may be fetching the same rows.
 void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared) {
-  if (drafts_.empty()) heap_->set_limit_bytes(kAllThatTheServerHas);
+  if (drafts_.empty()) heap_->set_limit_bytes(PageHeap::kLoadingLimit);
   LoadCopies(env_, *heap_, options_.threads, list, copies_, damage, std::move(spared));
   ReleaseSpareMemory(copies_);
   heap_->set_limit_bytes(options_.memory_limit_bytes);

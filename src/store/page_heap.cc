@@ -130,18 +130,22 @@ void PageHeap::Trim() {
 
 uint64_t PageHeap::LimitNow(uint64_t limit_bytes) {
   const uint64_t all = ServerLimits().memory_bytes;
-  return std::min(limit_bytes == kDefaultLimit ? all - ((all + 4) / 5) : limit_bytes, UsableMemory());
+  // Loading the rows again takes more than they do.
+  const uint64_t most = UsableMemory() - UsableMemory() / kUsedPerScratchByte;
+  return std::min(limit_bytes == kDefaultLimit ? all - ((all + 4) / 5) : limit_bytes, most);
 }
 
 Status PageHeap::AdmitLocked(uint64_t bytes) const {
   if (limit_bytes_ == 0 || bytes == 0) return {};
   const uint64_t limit = LimitNow(limit_bytes_);
-  if (const uint64_t room = limit - std::min(limit, used_bytes_ + reserved_bytes_); bytes > room) {
+  const bool is_loading = limit_bytes_ == kLoadingLimit;
+  if (const uint64_t room = limit - std::min(limit, used_bytes_ + reserved_bytes_);
+      bytes > room && !is_loading) {
     return Error(Code::kNoSpace, "short of memory by ", bytes - room, " bytes: ", bytes,
                  " more are needed, with ", used_bytes_, " in use, ", reserved_bytes_,
                  " reserved and a memory_limit_bytes of ", limit);
   }
-  const Status fits = CheckMemoryRoom(bytes);
+  const Status fits = is_loading ? CheckRoomToReturn(bytes) : CheckMemoryRoom(bytes);
   return fits.ok() ? fits : Status(Code::kNoSpace, fits.message());
 }
 
@@ -171,8 +175,9 @@ uint64_t PageHeap::used_bytes() const {
   return used_bytes_;
 }
 
-uint64_t PageHeap::scratch_bytes() const {
-  return std::max(used_bytes() / kUsedPerScratchByte, kLeastScratchBytes);
+uint64_t PageHeap::scratch_bytes(uint64_t idle_bytes) const {
+  const uint64_t wanted = std::max(used_bytes() / kUsedPerScratchByte, kLeastScratchBytes) + idle_bytes;
+  return std::min(wanted, std::max<uint64_t>(RoomToReturn() / 2, kLeastScratchBytes));
 }
 
 uint64_t PageHeap::gap_bytes() const {

@@ -24,6 +24,9 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
 
   // Stands for four fifths of the server's memory.
   static constexpr uint64_t kDefaultLimit = INT64_MAX;
+  // For loading what is on the disk. Only the server's memory bounds that, since the kernel would otherwise
+  // end it at every start.
+  static constexpr uint64_t kLoadingLimit = UINT64_MAX;
   // What a limit comes to with the memory that the server has now.
   static uint64_t LimitNow(uint64_t limit_bytes);
 
@@ -53,8 +56,9 @@ class PageHeap : public std::enable_shared_from_this<PageHeap> {
   uint64_t index_seed() const { return index_seed_; }
   uint64_t used_bytes() const;
 
-  // What one job may take for its IDs, outside the limit (id_share.h).
-  uint64_t scratch_bytes() const;
+  // What one job may take for its IDs, outside the limit (id_share.h). It will allocate `idle_bytes` only
+  // after them.
+  uint64_t scratch_bytes(uint64_t idle_bytes = 0) const;
 
   // The bytes that no block uses in the huge pages that some block does, less what Trim gave back.
   uint64_t gap_bytes() const;

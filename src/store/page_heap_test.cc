@@ -70,10 +70,10 @@ TEST(PageHeap, BlocksKeepTheirBytesWhileOthersComeAndGo) {
 
 TEST(PageHeap, ItsLimitFollowsTheContainersAndHeedsAllElseThatIsHeld) {
   const auto by_default = std::make_shared<PageHeap>(PageHeap::kDefaultLimit);
-  const auto configured = std::make_shared<PageHeap>(900 << 20);
+  const auto configured = std::make_shared<PageHeap>(850 << 20);
   const TestMemoryLimit limit(1000);
   EXPECT_TRUE(by_default->Admit(800 << 20).ok());
-  EXPECT_TRUE(configured->Admit(900 << 20).ok());
+  EXPECT_TRUE(configured->Admit(850 << 20).ok());
   TestMemoryLimit::Set(200);
   EXPECT_TRUE(by_default->Admit(160 << 20).ok());
   EXPECT_EQ(by_default->Admit(161 << 20).code(), Code::kNoSpace);

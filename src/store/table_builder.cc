@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "base/status.h"
+#include "store/difference.h"
 #include "store/id_share.h"
 #include "store/snapshot_editor.h"
 
@@ -16,7 +17,7 @@ enum class Fate : uint8_t {
   kUpsert,
   kDelete,
   kRepeat,   // An earlier upsert of the same layer has this ID: the two rows must be equal.
-  kIgnored,  // A newer layer has this ID, or the delete is a repeat.
+  kIgnored,  // A newer layer has this ID, the delete is a repeat, or a relative has the row.
 };
 
 // A chunk, and where its records stand among all of them.
@@ -27,6 +28,41 @@ struct Run {
   size_t first;
 };
 
+Status Damaged() { return Error(Code::kCorrupt, "its relative is damaged in memory"); }
+
+// Some of one version's rows.
+class RowSet {
+ public:
+  explicit RowSet(const TableView& view) : view_(view), marks_(view.mask.extents()) {}
+
+  // Adds the ID's row and returns it, or null if the version has none.
+  Result<const std::byte*> Add(uint64_t id) {
+    const Bucket::Entry entry = Locate(id);
+    if (entry.damaged) return Damaged();
+    if (entry.bucket == nullptr) return static_cast<const std::byte*>(nullptr);
+    Mark(entry) = true;
+    return RowIn(view_.Slot(entry));
+  }
+
+  bool Has(uint64_t id) {
+    const Bucket::Entry entry = Locate(id);
+    return entry.bucket != nullptr && Mark(entry);
+  }
+
+ private:
+  Bucket::Entry Locate(uint64_t id) const { return view_.Locate(id, IndexKey(id, view_.seed)); }
+
+  std::vector<bool>::reference Mark(Bucket::Entry entry) {
+    const SlotNumber slot = entry.bucket->Slot(entry.number, view_.mask);
+    std::vector<bool>& marks = marks_[slot / kExtentSlots];
+    if (slot % kExtentSlots >= marks.size()) marks.resize(slot % kExtentSlots + 1);
+    return marks[slot % kExtentSlots];
+  }
+
+  const TableView& view_;
+  std::vector<std::vector<bool>> marks_;  // By extent, and then by slot.
+};
+
 // The records of some layers, newest layer first. The first record with an ID decides what happens to it.
 // The IDs are held only until that is decided, and a share at a time. Rows go from the page cache straight to
 // their slots.
@@ -35,15 +71,21 @@ class Records {
   Records(const std::optional<Digest>& tally, std::optional<Conflict>& conflict, uint64_t seed)
       : tally_(tally), conflict_(conflict), seed_(seed) {}
 
-  // Returns how many upserts it has.
-  uint64_t AddLayer(const Layer& layer, const SegmentShelf::OpenLayer& opened) {
-    uint64_t upserts = 0;
-    for (const Chunk& chunk : opened.part->chunks) {
-      runs_.push_back({&layer, opened.reader, &chunk, count_});
-      count_ += chunk.ids();
-      upserts += chunk.upserts;
+  // Returns the most upserts that one of them has.
+  Result<uint64_t> AddLayers(SegmentShelf& shelf, std::span<const Layer> layers, uint32_t row_bytes) {
+    uint64_t most_upserts = 0;
+    for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
+      SHEAF_ASSIGN(const SegmentShelf::OpenLayer opened, shelf.Open(*layer, row_bytes));
+      shelf.Expect(opened);
+      uint64_t upserts = 0;
+      for (const Chunk& chunk : opened.part->chunks) {
+        runs_.push_back({&*layer, opened.reader, &chunk, count_});
+        count_ += chunk.ids();
+        upserts += chunk.upserts;
+      }
+      most_upserts = std::max(most_upserts, upserts);
     }
-    return upserts;
+    return most_upserts;
   }
 
   Status Decide(uint64_t scratch_bytes) {
@@ -59,8 +101,26 @@ class Records {
     return {};
   }
 
-  // These two are for after Decide.
+  // These three are for after Decide.
   size_t upserts() const { return std::ranges::count(fates_, Fate::kUpsert); }
+
+  // Ignores the upserts whose rows `relative` has already. Returns its rows of all the upserted IDs.
+  Result<RowSet> LeaveOutRowsOf(const TableView& relative, std::vector<std::byte>& room) {
+    RowSet matched(relative);
+    std::vector<uint64_t> ids;
+    for (const Run& run : runs_) {
+      SHEAF_TRY(ReadIdsOf(run, ids));
+      SHEAF_ASSIGN(const std::byte* row, run.reader->ReadRows(*run.chunk, relative.row_bytes, room));
+      for (size_t i = 0; i < run.chunk->upserts; ++i, row += relative.row_bytes) {
+        relative.LookAhead(ids, i);
+        Fate& fate = fates_[run.first + i];
+        if (fate != Fate::kUpsert) continue;
+        SHEAF_ASSIGN(const std::byte* const old, matched.Add(ids[i]));
+        if (old != nullptr && std::equal(row, row + relative.row_bytes, old)) fate = Fate::kIgnored;
+      }
+    }
+    return matched;
+  }
 
   Status ApplyTo(SnapshotEditor& editor, std::vector<std::byte>& room) {
     if (tally_) editor.digest() += *tally_;
@@ -191,17 +251,30 @@ Result<Snapshot::Handle> TableBuilder::Build(uint32_t row_bytes, const Snapshot*
                                              std::span<const Layer> layers,
                                              const std::optional<Digest>& tally, const Snapshot* host) {
   Records records(tally, conflict_, heap_.index_seed());
-  uint64_t most_upserts = 0;
-  for (auto layer = layers.rbegin(); layer != layers.rend(); ++layer) {
-    SHEAF_ASSIGN(const SegmentShelf::OpenLayer opened, shelf_.Open(*layer, row_bytes));
-    shelf_.Expect(opened);
-    most_upserts = std::max(most_upserts, records.AddLayer(*layer, opened));
-  }
+  SHEAF_ASSIGN(const uint64_t most_upserts, records.AddLayers(shelf_, layers, row_bytes));
   // Until a new arena takes its memory, the IDs can have that.
   const uint64_t idle_bytes = base == nullptr && host == nullptr ? MemoryForRows(most_upserts, row_bytes) : 0;
-  SHEAF_TRY(records.Decide(heap_.scratch_bytes() + idle_bytes));
+  SHEAF_TRY(records.Decide(heap_.scratch_bytes(idle_bytes)));
   upserts_ = records.upserts();
   SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, base, upserts_, host));
+  SHEAF_TRY(records.ApplyTo(editor, room_));
+  return std::move(editor).Finish();
+}
+
+Result<Snapshot::Handle> TableBuilder::BuildBeside(const Snapshot& relative, std::span<const Layer> layers) {
+  if (!relative.view().HasSoundDirectory()) return Damaged();
+  const uint32_t row_bytes = relative.row_bytes();
+  Records records(std::nullopt, conflict_, heap_.index_seed());
+  SHEAF_TRY(records.AddLayers(shelf_, layers, row_bytes));
+  SHEAF_TRY(records.Decide(heap_.scratch_bytes()));
+  SHEAF_ASSIGN(RowSet staying, records.LeaveOutRowsOf(relative.view(), room_));
+  SHEAF_ASSIGN(SnapshotEditor editor, SnapshotEditor::Start(heap_, row_bytes, &relative, records.upserts()));
+  Status erased;
+  const auto erase_unless_staying = [&](uint64_t id) {
+    if (erased.ok() && !staying.Has(id)) erased = editor.Erase(id);
+  };
+  if (!DifferenceOf(relative, nullptr).list(erase_unless_staying)) return Damaged();
+  SHEAF_TRY(erased);
   SHEAF_TRY(records.ApplyTo(editor, room_));
   return std::move(editor).Finish();
 }

@@ -23,6 +23,10 @@ class TableBuilder {
   Result<Snapshot::Handle> Build(uint32_t row_bytes, const Snapshot* base, std::span<const Layer> layers,
                                  const std::optional<Digest>& tally = {}, const Snapshot* host = nullptr);
 
+  // Applies `layers` to an empty table. The result shares with `relative` every row that both have, and takes
+  // memory only for the others.
+  Result<Snapshot::Handle> BuildBeside(const Snapshot& relative, std::span<const Layer> layers);
+
   const std::optional<Conflict>& conflict() const { return conflict_; }
   // How many different IDs the layers of the last Build upserted.
   uint64_t upserts() const { return upserts_; }

@@ -1,5 +1,6 @@
 #include "store/table_stream.h"
 
+#include "base/memory_ledger.h"
 #include "base/status.h"
 #include "store/id_set.h"
 #include "store/staged_table.h"
@@ -96,7 +97,10 @@ Result<Snapshot::Handle> TableStreamer::Load(const Chain& chain, const CopyTable
     return Snapshot::Handle();
 
   SHEAF_ASSIGN(StagedTable staged, StagedTable::Create(heap_, {table.name, table.row_bytes, rows, rows}));
+  if (!heap_.Admit(id_bytes).ok()) return Snapshot::Handle();
+  CountMemory(static_cast<ptrdiff_t>(id_bytes));
   const Status status = Pass(*this, staged, later_ids).Run(layers);
+  CountMemory(-static_cast<ptrdiff_t>(id_bytes));
   if (status.code() == Code::kConflict) return Snapshot::Handle();
   SHEAF_TRY(status);
   return std::move(staged).Finish(heap_, table.digest, crew_);
