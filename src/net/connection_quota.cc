@@ -11,6 +11,7 @@ namespace sheaf {
 namespace {
 
 constexpr uint64_t kBytesPerConnection = 64 << 10;  // a little more than an idle one takes with gRPC
+constexpr size_t kKeptPlaces = 4;
 
 // So many fit in the margin that the ledger leaves, whatever else has filled the memory.
 size_t Assured(const ConnectionQuota::Means& means) {
@@ -33,6 +34,7 @@ void ConnectionQuota::Place::Release() {
   if (quota == nullptr) return;
   if (std::exchange(exempt_, false)) {
     --quota->exempt_count_;
+    if (std::exchange(kept_, false)) --quota->kept_count_;
     return;
   }
   const std::lock_guard lock(quota->mutex_);
@@ -71,6 +73,17 @@ void ConnectionQuota::DisplaceAwaited(const Means& means) {
   while (awaited_.size() > std::max<size_t>(most, 1)) Displace(*awaited_.front());
 }
 
+bool ConnectionQuota::AdmitAdministrator(Place& place) {
+  place.Release();
+  const std::lock_guard lock(mutex_);
+  // One that has connections already is no worse off than any other caller.
+  if (kept_count_ >= kKeptPlaces || by_caller_.contains(place.caller_)) return false;
+  Exempt(place);
+  place.kept_ = true;
+  ++kept_count_;
+  return true;
+}
+
 void ConnectionQuota::Exempt(Place& place) {
   place.Release();
   place.quota_ = this;
@@ -79,7 +92,9 @@ void ConnectionQuota::Exempt(Place& place) {
 }
 
 Status ConnectionQuota::CheckRoomForRouter(const Means& means) const {
-  if (means.has_room || exempt_count_ < Assured(means)) return {};
+  if (exempt_count_ < Assured(means)) return {};
+  // Publishes may have taken all the room that was left beside this router before it restarted.
+  if (CheckRoomToReturn(kBytesPerConnection, Assured(means) * kBytesPerConnection / 2).ok()) return {};
   return Error(Code::kOverloaded, "the node's memory allows no more than its ", exempt_count_.load(),
                " connections of servers");
 }

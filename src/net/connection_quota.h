@@ -46,6 +46,7 @@ class ConnectionQuota {
 
     ConnectionQuota* quota_ = nullptr;
     bool exempt_ = false;
+    bool kept_ = false;
     bool awaited_ = false;
     std::string caller_;
     int socket_ = -1;
@@ -61,6 +62,8 @@ class ConnectionQuota {
   // kOverloaded if there is no room for this caller.
   Status Admit(Place& place, const Fd& socket, std::string_view name, std::string_view host,
                const Means& means = Means::OfProcess());
+  // For an administrator whom Admit has refused. A few places are kept, from which nobody is displaced.
+  bool AdmitAdministrator(Place& place);
   // For a connection between servers. It is never refused or displaced, but leaves clients one file less.
   void Exempt(Place& place);
   // Before that, for a router's connection to this node. Routers make thousands, so kOverloaded if the memory
@@ -78,6 +81,7 @@ class ConnectionQuota {
   void Remove(Place& place);
 
   std::atomic<size_t> exempt_count_ = 0;
+  std::atomic<size_t> kept_count_ = 0;  // of those
   std::mutex mutex_;
   std::map<std::string, std::list<Place*>> by_caller_;  // guarded by mutex_; oldest first
   std::list<Place*> awaited_;                           // guarded by mutex_; oldest first

@@ -89,7 +89,9 @@ TEST_F(ConnectionQuotaTest, ANodeWhoseMemoryIsFullTurnsRoutersAwayButNotOtherNod
   std::array<ConnectionQuota::Place, 80> others;
   for (ConnectionQuota::Place& other : others) ConnectionQuota::OfProcess().Exempt(other);
   EXPECT_TRUE(lets_in(Role::kRouter));
-  const TestMemoryLimit limit(/*mebibytes=*/160, /*used_mebibytes=*/148);
+  const TestMemoryLimit limit(/*mebibytes=*/160, /*used_mebibytes=*/150);  // as publishes may leave it
+  EXPECT_TRUE(lets_in(Role::kRouter));
+  TestMemoryLimit::Set(/*mebibytes=*/160, /*used_mebibytes=*/153);
   EXPECT_FALSE(lets_in(Role::kRouter));
   EXPECT_TRUE(lets_in(Role::kShard));
 }

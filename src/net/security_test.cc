@@ -12,6 +12,7 @@
 #include <sys/stat.h>
 
 #include <atomic>
+#include <deque>
 #include <filesystem>
 #include <map>
 #include <thread>
@@ -795,6 +796,64 @@ TEST_F(SecurityTest, RemovingAnAuthorityEndsItsCallersOpenConnections) {
     EXPECT_TRUE(Ask(reader, *server).ok());
     return Ask(leaked, *server).status().code() == Code::kPermissionDenied;
   });
+}
+
+// It makes so many calls that the server stops taking them, and then sends nothing.
+TEST_F(SecurityTest, ASilentCallerThatIsNoLongerTrustedGetsNoReplyAndItsWaitingCallsAreNotServed) {
+  constexpr uint16_t kHeld = 52;
+  constexpr size_t kCalls = 2100;
+  constexpr size_t kTakenCalls = 2049;
+  Sign("leaked", "sibling", {"read"});
+  const Credentials files = Of({"node"}, {"ours", "sibling"});
+  const Security node = AsShard(files);
+  EventLoop loop("node");
+  Server server(loop, node);
+  std::vector<Responder> held;
+  std::atomic<size_t> served = 0;
+  server.Handle(kHeld, kAnyRight, [&](const Bytes&, const Responder& to) {
+    held.push_back(to);
+    ++served;
+  });
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  std::atomic<size_t> answered = 0;
+  std::atomic<size_t> ended = 0;
+  BlockingRpc asker(*Security::Load(Of({"leaked"})));
+  BlockingRpc flooder(*Security::Load(Of({"leaked"})));
+  const auto call = [&](BlockingRpc& rpc) {
+    rpc.async().Call(server.address(), kHeld, Bytes(), kPatience, [&](const Result<Bytes>& reply) {
+      answered += reply.ok() ? 1 : 0;
+      ++ended;
+    });
+  };
+  call(asker);
+  RefreshUntil(node, [&] { return served == 1; });
+  for (size_t i = 0; i < kCalls; ++i) call(flooder);
+  RefreshUntil(node, [&] { return served == 1 + kTakenCalls; });
+
+  ASSERT_TRUE(WriteFile(files.ca, *ReadFile(Pem({"ours"}))).ok());
+  RefreshUntil(node, [&] { return node.keys()->authorities.size() == 1; });
+  std::this_thread::sleep_for(10s);  // the longest that a review is good for
+  loop.Call([&] { std::exchange(held, {}).front().Reply(Empty()); });
+  RefreshUntil(node, [&] { return ended == 1 + kCalls || served > 1 + kTakenCalls; });
+  EXPECT_EQ(answered, 0);
+  EXPECT_EQ(served, 1 + kTakenCalls);
+  loop.Call([&] { held.clear(); });
+}
+
+TEST_F(SecurityTest, AFullServerKeepsAFewPlacesForAdministrators) {
+  Sign("admin", "ours", {"admin"});
+  const auto server = Serve(AsShard(Of({"node"})));
+  const TestMemoryLimit limit(/*mebibytes=*/128, /*used_mebibytes=*/125);
+  // Each is a caller of its own, so none gives way.
+  std::array<ConnectionQuota::Place, 64> rankers;
+  for (size_t i = 0; i < rankers.size(); ++i)
+    ASSERT_TRUE(ConnectionQuota::OfProcess().Admit(rankers[i], Fd(), "ranker", Cat(i)).ok());
+  EXPECT_THAT(Ask(Of({"reader"}), *server).status().message(), HasSubstr("no more than"));
+  const Security admin = *Security::Load(Of({"admin"}));
+  std::deque<BlockingRpc> commands;
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(Ask(commands.emplace_back(admin), *server).ok(), i < 4);
+  commands.pop_front();
+  RefreshUntil(admin, [&] { return Ask(commands.back(), *server).ok(); });
 }
 
 TEST_F(SecurityTest, AClockThatIsSetBackPutsOffNoReview) {
