@@ -16,20 +16,26 @@ constexpr MemoryPart kQueue{.most_bytes = size_t{64} << 20, .one_in = 32};
 // is too little for one table in 700.
 constexpr double kSpareDeviations = 3;
 
-// What a node takes while a catalog arrives, is witnessed and is stored, in decoded ones, with some to spare.
-constexpr uint64_t kCatalogsInPassing = 8;
+// What a node takes while it handles a catalog and rewrites its list of copies, in decoded catalogs.
+constexpr uint64_t kCatalogsInPassing = 16;
+// No node can refuse a rollback or a promotion. Each adds a version, and about so many wait to retire.
+constexpr uint64_t kVersionsOfRollbacks = 10;
 
 // What must stay free for the catalogs that follow. A drop or a rebalance is a way to get memory, and needs
 // none.
 uint64_t RoomForCatalogs(const Catalog& catalog, const DraftRecord& draft) {
   const auto is_drop = [](const DraftTable& table) { return table.change == ChangeKind::kDrop; };
   if (draft.kind != DraftKind::kPublish || std::ranges::all_of(draft.tables, is_drop)) return 0;
-  uint64_t bytes = 0;
+  constexpr uint64_t kBytesPerTable = sizeof(TableEntry) + sizeof(TableRecord);
+  uint64_t all_bytes = 0;
+  uint64_t most_bytes = draft.tables.size() * kBytesPerTable;
   for (const VersionRecord& version : catalog.versions) {
-    bytes += version.tables.size() * (sizeof(TableEntry) + sizeof(TableRecord));
+    uint64_t bytes = version.tables.size() * kBytesPerTable;
     for (const auto& holders : version.holders) bytes += holders.size() * sizeof(std::string);
+    all_bytes += bytes;
+    most_bytes = std::max(most_bytes, bytes);
   }
-  return kCatalogsInPassing * bytes;
+  return kCatalogsInPassing * (all_bytes + kVersionsOfRollbacks * most_bytes);
 }
 
 struct Expectation {

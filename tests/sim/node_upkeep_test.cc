@@ -88,8 +88,10 @@ TEST_F(NodeTest, ItTakesNoDraftWhileALargeCatalogWouldFillItsContainer) {
     simulator_.RunFor(kAmpleTime);
     return Call(0, kWriteRows, Encode(control_.Rows())).status();
   };
-  EXPECT_EQ(write_beside(900).message(), "");
+  EXPECT_EQ(write_beside(800).message(), "");
   EXPECT_THAT(write_beside(958).message(), testing::HasSubstr("the catalog needs room"));
+  // There is room for this catalog, but not for what rollbacks would add.
+  EXPECT_THAT(write_beside(940).message(), testing::HasSubstr("the catalog needs room"));
 }
 
 }  // namespace
