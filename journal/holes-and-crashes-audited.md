@@ -15,8 +15,8 @@ A model went through the security and crash bugs that were known at `cb1553f8`, 
 | A list's signature is not checked | Open. [The check](bugs/old-list-of-rekeyed-authority.md) shut sound clusters out, and was taken back. |
 | A damaged copy keeps deleted rows | Open. [A sweep over it](bugs/set-aside-keeps-deleted-rows.md) failed wherever the damage was. |
 | One model takes the others' memory | Fixed for deltas and held versions. Open for rebuilds: [keeping their room](bugs/models-share-memory.md) refused a daily rollout. |
-| Memory that was not counted | Fixed for [many models](bugs/many-models-get-router-killed.md) and [idle connections](bugs/idle-readers-get-full-nodes-killed.md), and [run in cgroups](in-a-memory-cgroup.md) of v1. v2 is untried. |
-| HTTP and the disks are in plain text | Open, with **no attempt**. Each needs a new feature, with keys to manage. HTTP is off unless it is configured. |
+| Memory that was not counted | Fixed for [many models](bugs/many-models-get-router-killed.md), [idle connections](bugs/idle-readers-get-full-nodes-killed.md) and [large catalogs](bugs/rollbacks-beside-large-catalog-kill-nodes.md), and [run in cgroups](in-a-memory-cgroup.md) of v1. v2 is untried, and the room for catalogs is an estimate. |
+| HTTP and the disks are in plain text | Open. [Pages without names](bugs/plain-pages-and-disks.md) broke the alerts. Encryption is a new feature, with **no attempt**. |
 | Readers' samples are believed | [Tried, and no fault](what-callers-can-sway.md): they never change an answer. It has no expected failure. |
 | A full heap in the first connect | Fixed, unless the host has used OpenSSL. [Three attempts](bugs/heap-full-during-connect.md) were measured. |
 | A full heap as a thread starts | [Fixed](bugs/short-trainer-overflows-stack.md), but for OpenSSL 3.6 and a second library that is loaded late |
@@ -28,7 +28,11 @@ A model went through the security and crash bugs that were known at `cb1553f8`, 
 
 | Lead | Outcome |
 |---|---|
-| A reload ignores the memory limit | Killed a node at every start. [Fixed](bugs/reload-gets-node-killed.md), though [a node that is filled to the brim](bugs/full-node-cannot-reload-its-rows.md) may not load. |
+| A reload ignores the memory limit | Killed a node at every start. [Fixed](bugs/reload-gets-node-killed.md), also for [a node that is filled to the brim](bugs/full-node-cannot-reload-its-rows.md). |
+| A silent caller outlasts its revocation | Real. [Fixed](bugs/silent-revoked-caller-gets-late-reply.md). |
+| A full server locks administrators out | Real. [Fixed](bugs/full-server-locks-out-administrators.md). |
+| The warning about etcd's certificate clears at its expiry | Real. [Fixed](bugs/etcd-warning-clears-at-expiry.md). |
+| `certs` takes another cluster's name for a set | It repeats, and lets nobody in: a certificate that it made with that name would be refused. |
 | A repair's lists of IDs are outside the limit | [Fixed](bugs/repair-gets-its-sender-killed.md) |
 | Scans that are given up keep theirs | Real. [Fixed](bugs/stopped-export-keeps-replica-behind.md). |
 | A closed arena crashes the JVM | [Fixed](bugs/closed-arena-crashes-jvm.md) |
@@ -43,4 +47,4 @@ A model went through the security and crash bugs that were known at `cb1553f8`, 
 | A member of etcd kept crashing after all claims and pods were deleted at once | Not tried again. It is etcd's process, and with a gap between the old pods and the new it did not happen. |
 | Sixteen tests of the router once ended with no output | It did not repeat in that tester's four further rounds, and has not been seen since. |
 
-Not run: a table of over 2^31 rows, a repair beyond 4 GiB, and 2^31 calls on one gRPC connection.
+Not run: a table of over 2^31 rows, a repair beyond 4 GiB, 2^31 calls on one gRPC connection, and the systemd unit's confinement.

@@ -17,9 +17,21 @@ After a restart it set them all aside, and served none in 40 s, or the kernel ki
 
 **In a real cgroup** (v1), a lone node took publishes until it refused 300 KB, and was restarted. Its limit was the whole container. Each figure is one run on a busy machine.
 
-RESULTS
+| Tables | Container, MiB | Before: rows, and the restart | After: rows, and three restarts |
+|---|---|---|---|
+| Rows of 256 bytes | 192 | 91%, short of memory | 88%, loaded |
+| | 96 | 89%, short of memory | 88%, loaded |
+| | 64 and 1,024 | Not run | 87% and 88%, loaded |
+| Rows of 4 bytes | 192 | 92%, short of memory | 88%, loaded |
+| The same, grown by 12% | 384 | 92%, loaded | 88%, loaded into 89% |
+| One table, grown by deltas | 384 | 87%, loaded | 88%, loaded |
+| A held branch of a fifth of the rows | 384 | 92%, short of 184 MiB | 88%, loaded |
+| Over 1,000 tables | 192 | 82%, loaded | 68%, loaded |
+| 400 tables in each of 32 models | 384 | 73%, loaded | 67%, loaded |
 
-**Cost.** A limit above 88% of a container is cut to that. A node that is nearly full restarts more slowly: 6 to 9 s for the held branch, at `-O1`. One such restart was not over after 30 s, with over 100 runnable threads on the machine. It logged no shortage, and the next 21 did not repeat it.
+No node was killed. The last two admit less because of [the room for catalogs](rollbacks-beside-large-catalog-kill-nodes.md).
+
+**Cost.** A limit above 88% of a container is cut to that. A node that is nearly full restarts more slowly: 6 to 9 s for the held branch, at `-O1`. One such restart was not over after 30 s, with over 100 runnable threads on the machine. It logged no shortage, and the next 24 did not repeat it.
 
 **Left.** Nothing proves that every history fits. The branch points of current versions keep their dead rows as free slots, if those versions load, and an unrelated older version loads after them.
 

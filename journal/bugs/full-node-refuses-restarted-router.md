@@ -9,4 +9,4 @@ Keeping as many places as routers once had was not built, since a node that rest
 
 **Cost.** That much less margin on a node that routers fill. Routers beyond it are still turned away, and `status` does not say so.
 
-**Test.** `ANodeWhoseMemoryIsFullTurnsRoutersAwayButNotOtherNodes`.
+**Test.** `ANodeWhoseMemoryIsFullTurnsRoutersAwayButNotOtherNodes`. `KnownGapARouterTakesAClientsPlace…` is expected to fail.

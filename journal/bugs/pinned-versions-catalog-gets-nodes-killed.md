@@ -5,7 +5,7 @@
 **Cause.** Each version has a record for each table, which takes several times as much memory decoded as stored. What a node keeps at rest is measured, and counts against drafts.
 But a new catalog is decoded several more times on its way in, and those copies outgrew the margin of 16 MiB.
 
-**Fix.** A node opens a publish only if its container has room for eight more decoded catalogs beside the draft. Drops, rollbacks and rebalances are exempt.
+**Fix.** A node opens a publish only if its container has room for eight more decoded catalogs beside the draft. Drops, rollbacks and rebalances are exempt. [That proved too little](rollbacks-beside-large-catalog-kill-nodes.md).
 
 **Cost.** A nearly full node with a large catalog refuses publishes, with `no_space`, until versions are unpinned. With 40 tables and 10 versions, the room is under 1 MiB.
 

@@ -13,4 +13,4 @@ A sweep must read each chunk that has a live record, and then prove its result b
 | Carry the damaged chunk over unread, and skip the proof | It rewrites what may be the last copy with no check, which is how [a version was once spoilt](compaction-drops-needed-deletes.md). The chunk keeps its deleted rows, and if it is the one that lists the deletes, nothing says which rows are dead. |
 | Delete the copy after a day | It may be the last, on a disk that will read again. A lost version is worse than a late erasure. |
 
-**Test.** `DamageTest.APurgeRemovesTheDeletedRowsOfACopyThatIsSetAside`, which is expected to fail.
+**Test.** `DamageTest.KnownGapAPurgeRemovesTheDeletedRowsOfACopyThatIsSetAside`, which is expected to fail.

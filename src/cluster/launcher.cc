@@ -23,7 +23,7 @@ namespace {
 // work would compete with another's lookups as an equal.
 Status Detach(const std::string& log_path) {
   const Fd input(open("/dev/null", O_RDONLY | O_CLOEXEC));
-  const Fd log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  const Fd log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
   sigset_t none;
   sigemptyset(&none);
   const bool detached = input.valid() && log.valid() && dup2(input.get(), STDIN_FILENO) >= 0 &&

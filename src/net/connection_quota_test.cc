@@ -1,5 +1,6 @@
 #include "net/connection_quota.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/resource.h>
@@ -94,6 +95,17 @@ TEST_F(ConnectionQuotaTest, ANodeWhoseMemoryIsFullTurnsRoutersAwayButNotOtherNod
   TestMemoryLimit::Set(/*mebibytes=*/160, /*used_mebibytes=*/153);
   EXPECT_FALSE(lets_in(Role::kRouter));
   EXPECT_TRUE(lets_in(Role::kShard));
+}
+
+// Open, so this is expected to fail: journal/bugs/full-node-refuses-restarted-router.md.
+TEST_F(ConnectionQuotaTest, KnownGapARouterTakesAClientsPlaceOnAFullNode) {
+  std::array<ConnectionQuota::Place, 80> others;
+  for (ConnectionQuota::Place& other : others) quota.Exempt(other);
+  means.open_files = 1024;
+  ASSERT_EQ(OpenAll("ranker", "a"), kPlenty);
+  const TestMemoryLimit limit(/*mebibytes=*/160, /*used_mebibytes=*/153);
+  const bool is_let_in = quota.CheckRoomForRouter().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_let_in), "is_let_in");
 }
 
 TEST_F(ConnectionQuotaTest, EachPlaceComesBackOnce) {

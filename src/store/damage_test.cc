@@ -397,7 +397,7 @@ TEST(Sweeping, MendsASegmentThatItCannotReadButNoneForAFailedWrite) {
 }
 
 // Open, so this is expected to fail: journal/bugs/set-aside-keeps-deleted-rows.md.
-TEST_F(DamageTest, APurgeRemovesTheDeletedRowsOfACopyThatIsSetAside) {
+TEST_F(DamageTest, KnownGapAPurgeRemovesTheDeletedRowsOfACopyThatIsSetAside) {
   node_.Drop(1);
   node_.env.Corrupt("segment-2", 20);
   ASSERT_THAT(node_.Restart().lost, ElementsAre(Key(2)));

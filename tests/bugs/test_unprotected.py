@@ -1,6 +1,10 @@
 """What a certificate's rights do not guard."""
 
+import contextlib
+import os
 import urllib.request
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 import pytest
 
@@ -18,6 +22,23 @@ def test_one_models_publisher_leaves_room_for_anothers_rebuild(unstarted: Cluste
     rebuild = unstarted.ask("publish", unstarted.folder({"t": new_rows(range(2000), 4096)}))
     assert rebuild.code in ("ok", "no_space"), rebuild.err
     must_hold(rebuild.code == "ok", rebuild.err)
+
+
+def modes_of(files: Iterable[Path]) -> Iterator[int]:
+    for file in files:
+        with contextlib.suppress(FileNotFoundError):  # A node renames its records into place.
+            yield file.stat().st_mode
+
+
+def test_other_users_of_the_machine_can_read_no_row_key_or_log(unstarted: Cluster) -> None:
+    former = os.umask(0)
+    try:
+        unstarted.up("--shards", 1, "--routers", 0)
+    finally:
+        os.umask(former)
+    unstarted.publish({"secret": new_rows([1], 64)})
+    for pattern in "data/shard-*/*", "certs/**/*.key", "logs/*":
+        assert {mode & 0o007 for mode in modes_of(unstarted.path.glob(pattern))} == {0}, pattern
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="neither HTTP nor the disk is encrypted")
