@@ -120,7 +120,7 @@ def test_expiry_ends_a_grpc_readers_lookups_and_a_servers_readiness(tmp_path: Pa
         sheaf.publish(cluster, {"t": ROWS})
         run(SHEAF, "cluster", "stop", "--dir", cluster.folder, "router-1")
         shorten(cluster.folder / "certs", "reader", tmp_path / "reader")
-#The running router would take the same files up.
+        # The running router would take the same files up.
         shutil.copytree(cluster.folder / "certs", cluster.folder / "brief")
         shorten(cluster.folder / "brief", "router", tmp_path / "router")
         config = cluster.folder / "config" / "router-1.toml"
@@ -266,7 +266,7 @@ def test_the_authority_is_replaced_with_no_restart_and_no_failed_lookup(
         renewed = Caller(cluster, messages, cluster.certificate("reader"))
         leaked = Caller(cluster, messages, (old / "reader.pem", old / "reader.key"))
         with renewed.channel, leaked.channel, former.channel, standby.channel:
-#They are made to dial again, which would bring a caller's new certificate.
+            # They are made to dial again, which would bring a caller's new certificate.
             for caller in former, standby:
                 assert caller.failure(("t", [0]), min_version=0).startswith("UNAVAILABLE")
             assert renewed.lookup(("t", [0]), min_version=0).complete
@@ -301,7 +301,7 @@ def test_a_controller_says_that_a_certificate_for_etcd_ends_soon(
 def test_it_still_says_so_once_the_certificate_of_etcd_has_expired(tmp_path: Path) -> None:
     with running_cluster(tmp_path / "cluster", "--shards", 1, "--routers", 0) as cluster:
         wait_until(lambda: end_for_etcd(cluster) < math.inf)
-#Open connections to etcd outlast it.
+        # Open connections to etcd outlast it.
         shorten(cluster.folder / "certs" / "etcd", "member", tmp_path / "scratch", seconds=1)
         wait_until(lambda: "has expired" in str(cluster.status()["warnings"]))
         wait_until(lambda: end_for_etcd(cluster) <= time.time())
