@@ -6,4 +6,4 @@
 
 **Fix.** The error says that a restore lost the model, and the manual says that such clients must connect again. They are still refused, since the new model may belong with other dense weights.
 
-**Test.** `DirectoryAfterRestores.AModelThatTheSnapshotsLackIsSaidToBeLost`.
+**Test.** `DirectoryAfterRestores.AModelThatTheSnapshotsLackIsSaidToBeLost`. `tests/bugs/test_model_lost_in_restore.py` pins the refusal.
