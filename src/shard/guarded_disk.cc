@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "protocol/node_messages.h"
+#include "store/segment.h"
 
 namespace sheaf {
 namespace {
@@ -41,19 +42,28 @@ Status GuardedDisk::Watch(Call call) {
   return status;
 }
 
+template <class Call>
+Status GuardedDisk::WatchRows(Call call) {
+  return Watch([&]() -> Status {
+    if (room_is_short_) KeepRoom();
+    const std::shared_lock lock(rows_mutex_);
+    return room_is_short_ ? Error(Code::kNoSpace, "what is left is kept for rollbacks") : call();
+  });
+}
+
 class GuardedDisk::PlainFile final : public WritableFile {
  public:
   PlainFile(GuardedDisk& disk, std::unique_ptr<WritableFile> file) : disk_(disk), file_(std::move(file)) {}
 
   void BypassCache() override { file_->BypassCache(); }
   Status Append(std::span<const ByteSpan> pieces) override {
-    return disk_.Watch([&] { return file_->Append(pieces); });
+    return disk_.WatchRows([&] { return file_->Append(pieces); });
   }
   Status Flush() override {
-    return disk_.Watch([&] { return file_->Flush(); });
+    return disk_.WatchRows([&] { return file_->Flush(); });
   }
   Status Sync() override {
-    return disk_.Watch([&] { return file_->Sync(); });
+    return disk_.WatchRows([&] { return file_->Sync(); });
   }
 
  private:
@@ -128,11 +138,12 @@ Result<std::unique_ptr<WritableFile>> GuardedDisk::Create(const std::string& nam
     file = std::make_unique<RecordFile>(*this, name);
     return file;
   }
-  SHEAF_TRY(Watch([&]() -> Status {
+  const auto create = [&]() -> Status {
     SHEAF_ASSIGN(auto created, env_.Create(name));
     file = std::make_unique<PlainFile>(*this, std::move(created));
     return {};
-  }));
+  };
+  SHEAF_TRY(ParseSegmentFileName(name) ? WatchRows(create) : Watch(create));
   return file;
 }
 
@@ -169,9 +180,27 @@ Status GuardedDisk::WriteRecord(const std::string& name, std::string_view conten
   Status status = WriteFile(name, content, /*sync=*/true);
   const std::lock_guard lock(room_mutex_);
   record_bytes_[name] = content.size() + kBlockBytes;
-  if (status.code() != Code::kNoSpace || !env_.Remove(kRoomFileName).ok()) return status;
-  room_bytes_ = 0;
-  return WriteFile(name, content, /*sync=*/true);
+  if (status.code() == Code::kNoSpace) {
+    const std::lock_guard no_rows(rows_mutex_);
+    if (!env_.Remove(kRoomFileName).ok()) return status;
+    room_is_short_ = true;
+    room_bytes_ = 0;
+    status = WriteFile(name, content, /*sync=*/true);
+  }
+  return status.ok() && room_is_short_ ? CheckRoomKeepsInode(name) : status;
+}
+
+// A record that replaces no file frees no inode. So it may not have the last, or no other could be written.
+Status GuardedDisk::CheckRoomKeepsInode(const std::string& staged) {
+  const auto is_absent = [&](const std::string& name) {
+    return env_.Open(name).status().code() == Code::kNotFound;
+  };
+  if (!is_absent(staged.substr(0, staged.rfind('.'))) || !is_absent(kRoomFileName)) return {};
+  Status created = env_.Create(kRoomFileName).status();
+  if (created.code() != Code::kNoSpace) return {};
+  std::ignore = env_.Remove(staged);
+  std::ignore = env_.Create(kRoomFileName);
+  return created;
 }
 
 // What fits is kept, even if that is not all. Each later record tries again.
@@ -188,11 +217,17 @@ void GuardedDisk::KeepRoom() {
     wanted_room_bytes_ = kRoomToCreateBytes + (kRoomFactor * records);
   if (*room_bytes_ >= wanted_room_bytes_) return;
   const Result<std::unique_ptr<WritableFile>> file = env_.Create(kRoomFileName);
-  if (!file.ok()) return;
-  uint64_t written = 0;
-  while (written < wanted_room_bytes_ && (*file)->Append(std::array{AsBytes(Noise(written))}).ok())
-    written += kBlockBytes;
-  room_bytes_ = (*file)->Sync().ok() ? written : 0;
+  Status status = file.status();
+  if (file.ok()) {
+    uint64_t written = 0;
+    while (written < wanted_room_bytes_ &&
+           (status = (*file)->Append(std::array{AsBytes(Noise(written))})).ok())
+      written += kBlockBytes;
+    const Status synced = (*file)->Sync();
+    room_bytes_ = synced.ok() ? written : 0;
+    if (status.ok()) status = synced;
+  }
+  room_is_short_ = status.code() == Code::kNoSpace;
 }
 
 Status GuardedDisk::ReadProbe(bool from_disk) {

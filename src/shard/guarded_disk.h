@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <set>
+#include <shared_mutex>
 #include <string>
 
 #include "store/env.h"
@@ -14,8 +15,7 @@
 namespace sheaf {
 
 // A rollback, a drop or an abort needs only new checked files (WriteCheckedFile). When one does not fit, the
-// room file gives way to it, and then takes back what it can. So rows, and other programs, never get that
-// space.
+// room file gives way to it, and then takes back what it can. No rows are written until it is whole again.
 //
 // A write that fails for lack of space has Reason::kDiskFull. Thread-safe. It must outlive its open files.
 class GuardedDisk final : public Env {
@@ -52,10 +52,14 @@ class GuardedDisk final : public Env {
 
   template <class Call>
   Status Watch(Call call);
+  // The same for a call that takes space for rows.
+  template <class Call>
+  Status WatchRows(Call call);
   Status MayChange() const;
   Status ReadProbe(bool from_disk);
   Status WriteFile(const std::string& name, std::string_view content, bool sync);
   Status WriteRecord(const std::string& name, std::string_view content);
+  Status CheckRoomKeepsInode(const std::string& staged);
   void KeepRoom();
 
   Env& env_;
@@ -65,6 +69,9 @@ class GuardedDisk final : public Env {
   Status failure_;
   std::set<uint64_t> calls_;
   uint64_t next_call_ = 0;
+
+  std::shared_mutex rows_mutex_;  // shared by writes of rows, so that the room gives way only between them
+  std::atomic<bool> room_is_short_ = false;
 
   std::mutex room_mutex_;  // guards the rest, and the room file
   std::map<std::string, uint64_t> record_bytes_;

@@ -7,6 +7,7 @@
 
 #include "protocol/node_messages.h"
 #include "store/memory_env.h"
+#include "store/segment.h"
 
 namespace sheaf {
 namespace {
@@ -41,6 +42,40 @@ TEST(GuardedDisk, ItsRoomOutlastsAPowerCutAndIsEnoughToCreateAFileOnXfs) {
   ASSERT_TRUE(WriteCheckedFile(*std::make_unique<GuardedDisk>(folder), "list", "small").ok());
   folder.Crash(/*seed=*/1);
   EXPECT_GT(*(*folder.Open(GuardedDisk::kRoomFileName))->Size(), uint64_t{1} << 20);
+}
+
+class FullDiskTest : public testing::Test {
+ protected:
+  FullDiskTest() { EXPECT_TRUE(WriteCheckedFile(disk_, "list", "first").ok()); }
+
+  MemoryEnv folder_;
+  GuardedDisk disk_{folder_};
+};
+
+TEST_F(FullDiskTest, RowsGetNoneOfTheRoomThatARecordHasBorrowed) {
+  const std::unique_ptr<WritableFile> rows = *disk_.Create(SegmentFileName(1));
+  const auto append = [&] { return rows->Append(std::array{AsBytes(std::string(10'000, 'r'))}); };
+  folder_.SetCapacity(folder_.TotalBytes());
+  ASSERT_TRUE(StageCheckedFile(disk_, "list", "second").ok());
+  EXPECT_TRUE(IsDiskFailure(append()));
+  ASSERT_TRUE(CommitCheckedFile(disk_, "list").ok());
+  EXPECT_TRUE(IsDiskFailure(append()));
+  folder_.SetCapacity(std::nullopt);
+  EXPECT_TRUE(append().ok());
+}
+
+TEST_F(FullDiskTest, TheRoomsInodeGoesOnlyToARecordThatGivesOneBack) {
+  folder_.SetMostFiles(folder_.List()->size());
+  EXPECT_TRUE(IsDiskFailure(WriteCheckedFile(disk_, "log", "a new name")));
+  ASSERT_TRUE(StageCheckedFile(disk_, "list", "second").ok());
+  ASSERT_TRUE(folder_.Rename(StagedName("list"), "list").ok());  // The room has yet to take its inode back.
+  EXPECT_TRUE(IsDiskFailure(disk_.Create(SegmentFileName(1)).status()));
+  EXPECT_TRUE(WriteCheckedFile(disk_, "list", "third").ok());
+}
+
+TEST_F(FullDiskTest, ARecordWithANewNameNeedsOnlyBlocks) {
+  folder_.SetCapacity(folder_.TotalBytes());
+  EXPECT_TRUE(WriteCheckedFile(disk_, "log", "a new name").ok());
 }
 
 // Open, so this is expected to fail: journal/bugs/other-writer-takes-rollbacks-room.md.

@@ -41,8 +41,9 @@ Status CheckStopped(const ClusterStatus& status, const Security& security, std::
     if (each.up) std::erase(lost, each.node.info.name);
     if (Lists(lost, each.node.info.name)) addresses.push_back(each.node.info.address);
   }
-  std::vector<std::string> running = NameThoseThatAnswer(std::move(addresses), security);
-  std::erase_if(running, [&](const std::string& name) { return !Lists(lost, name); });
+  std::vector<std::string> running = NameThoseThatAnswer(addresses, security);
+  std::erase_if(running,
+                [&](const std::string& name) { return Lists(addresses, name) || !Lists(lost, name); });
   if (running.empty()) return {};
   return Error(Code::kConflict,
                "these nodes are running, though the leader does not hear them: ", JoinNames(running),

@@ -29,6 +29,8 @@ TEST(Reach, TheLossOfANodeThatOnlyTheLeaderDoesNotHearIsRefused) {
   status.nodes.emplace_back().node.info = {"replaced", node.address()};
   EXPECT_THAT(CheckStopped(status, Security::Insecure(), {"cut-off"}).message(), HasSubstr("cut-off"));
   EXPECT_TRUE(CheckStopped(status, Security::Insecure(), {"replaced"}).ok());
+  status.nodes.emplace_back().node.info = {"dead", "127.0.0.1:1"};
+  EXPECT_TRUE(CheckStopped(status, Security::Insecure(), {"dead", "127.0.0.1:1"}).ok());
   status.nodes[0].up = true;  // with an empty disk
   EXPECT_TRUE(CheckStopped(status, Security::Insecure(), {"cut-off"}).ok());
 }

@@ -106,9 +106,16 @@ uint64_t MemoryEnv::TotalBytesLocked() const {
 Result<std::unique_ptr<WritableFile>> MemoryEnv::Create(const std::string& name) {
   const std::scoped_lock lock(mutex_);
   SHEAF_TRY(AdmitChangeLocked());
+  if (folder_.size() >= most_files_ && !folder_.contains(name))
+    return Error(Code::kNoSpace, "the simulated disk has no inode left");
   auto inode = std::make_shared<Inode>();
   ChangeFolderLocked({"", name, inode});
   return {std::make_unique<Writer>(*this, std::move(inode))};
+}
+
+void MemoryEnv::SetMostFiles(size_t files) {
+  const std::scoped_lock lock(mutex_);
+  most_files_ = files;
 }
 
 Result<std::unique_ptr<ReadableFile>> MemoryEnv::Open(const std::string& name) {

@@ -61,6 +61,9 @@ class MemoryEnv final : public Env {
   // Appends fail once all files together would exceed `bytes`. No value means no limit.
   void SetCapacity(std::optional<uint64_t> bytes);
 
+  // No file is created beyond this many, as when inodes have run out.
+  void SetMostFiles(size_t files);
+
   // Flips one bit, at `offset` modulo the size. Returns false if the file is absent or empty.
   bool Corrupt(const std::string& name, uint64_t offset);
 
@@ -110,6 +113,7 @@ class MemoryEnv final : public Env {
   bool fail_opens_ = false;
   std::shared_ptr<bool> reader_token_ = std::make_shared<bool>();  // Each reader shares it.
   size_t most_open_files_ = 0;
+  size_t most_files_ = SIZE_MAX;
 };
 
 }  // namespace sheaf
