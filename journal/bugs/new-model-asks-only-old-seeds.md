@@ -7,4 +7,4 @@
 **Fix.** While an engine gets no answer and the default model's does, the router has it ask nodes of the default model's view. Passing those nodes as seeds, as was suggested, would have gone stale in its turn.
 A router that starts is not ready until every model has a view, so a rollout stops there. A running one stays ready, since all would otherwise turn unready together, and take the sound models with them.
 
-**Test.** `ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds`, and `OneThatStartsIsNotReadyWhileAModelHasNoView`.
+**Test.** `ARouterSeeksANewModelOnTheNodesThatHaveReplacedItsSeeds`, and `StartingRouterTest.ItIsNotReadyWhileAModelHasNoView`.

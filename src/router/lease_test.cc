@@ -1,5 +1,6 @@
 #include "engine/lease.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <future>
@@ -122,26 +123,49 @@ TEST(Routers, AModelThatHasNoViewYetHoldsBackOnlyItsOwnVersion) {
   EXPECT_EQ(models->Follow().version, 1U);
 }
 
-TEST(Routers, OneThatStartsIsNotReadyWhileAModelHasNoView) {
-  const NodeInfo self{.name = "router"};
-  Reachability reachability(Security::Insecure(), Role::kRouter, self);
-  reachability.NoteCalled();
-  FakeCluster cluster;
-  cluster.ListModel("new", 1);
-  const std::unique_ptr<Router> router = *Router::Start(
-      {.cluster = {.seeds = {cluster.nodes[0]->address()}}, .router_name = self.name, .threads = 1},
-      Security::Insecure({.role = Role::kRouter}));
-  router->AwaitArrival(reachability);
-  ASSERT_TRUE(router->Listen("127.0.0.1:0").ok());
-  router->Announce(self, {});
-  const auto await_message = [&](const std::string& message) {
-    for (const Time give_up = Now() + 60s; router->Readiness().message() != message;
-         std::this_thread::sleep_for(5ms))
-      ASSERT_LT(Now(), give_up) << router->Readiness().message();
-  };
-  await_message("it does not serve every model yet");
-  cluster.ListModel("new", std::nullopt);
-  await_message("");
+// The router starts beside a model of which the nodes give no view yet.
+class StartingRouterTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    reachability_.NoteCalled();
+    cluster_.ListModel("new", 1);
+    router_ = *Router::Start(
+        {.cluster = {.seeds = {cluster_.nodes[0]->address()}}, .router_name = self_.name, .threads = 1},
+        Security::Insecure({.role = Role::kRouter}));
+    router_->AwaitArrival(reachability_);
+    ASSERT_TRUE(router_->Listen("127.0.0.1:0").ok());
+    router_->Announce(self_, {});
+    ASSERT_TRUE(ComesToSay("it does not serve every model yet")) << router_->Readiness().message();
+  }
+  bool ComesToSay(const std::string& message) {
+    for (const Time give_up = Now() + 60s; Now() < give_up; std::this_thread::sleep_for(5ms)) {
+      if (router_->Readiness().message() == message) return true;
+    }
+    return false;
+  }
+
+  const NodeInfo self_{.name = "router"};
+  Reachability reachability_{Security::Insecure(), Role::kRouter, self_};
+  FakeCluster cluster_;
+  std::unique_ptr<Router> router_;
+};
+
+TEST_F(StartingRouterTest, ItIsNotReadyWhileAModelHasNoView) {
+  cluster_.ListModel("new", std::nullopt);
+  EXPECT_TRUE(ComesToSay("")) << router_->Readiness().message();
+}
+
+// Open: journal/bugs/ready-router-reaches-no-node-for-a-model.md.
+TEST_F(StartingRouterTest, KnownGapNorWhileNoNodeTakesThatModelsConnections) {
+  View view = *BlockingRpc(Security::Insecure())
+                   .CallMessage<GetViewReply>(cluster_.nodes[0]->address(), kGetView, GetViewRequest(), 30s)
+                   ->view;
+  view.model = view.versions.at(0).manifest.model = "new";
+  view.model_serial = view.versions.at(0).manifest.model_serial = 1;
+  for (NodeInfo& node : view.nodes) node.address = "127.0.0.1:0";
+  for (const auto& node : cluster_.nodes) node->SetNamedView(view);
+  const bool is_ready = ComesToSay("");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_ready), "is_ready");
 }
 
 TEST(Routers, OneThatHasALeaderTakesNoNoticeOfAnother) {
