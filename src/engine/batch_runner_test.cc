@@ -1527,6 +1527,7 @@ TEST_F(BatchRunnerTest, KnownGapTheFirstLookupOfAVersionThatNoRouterHasHeardOfFa
   Go();
   ASSERT_EQ(sent_.at(0).peer, kRouter);
   HearOnlyFromNodesFor(100ms);
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(asked.code(), Code::kOk), "asked.code()");
 }
 
@@ -2016,6 +2017,7 @@ TEST_F(MovedShardTest, ItDoesSoTheMomentThatTheViewShowsThem) {
 TEST_F(MovedShardTest, KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders) {
   const Asked& asked = AskAndBeRefused(30ms);
   Wait(19ms);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asked.answer), "asked.answer");
 }
 
