@@ -13,7 +13,7 @@ No seat moves on the routers' word.
 | A router's heartbeat lists the nodes that its lookups avoid | Not built. An idle link shows nothing, and reading the links' states waits for every busy thread, in the loop that renews the lease. |
 | **The leader asks routers to call** | Chosen. The call and its schedule existed. |
 
-**Cost.** One more handshake for each node every 10 to 30 s, and two appended fields. While the hole lasts, `safe-to-stop` refuses that shard's other replicas, and a drain onto the node does not end.
+**Cost.** One more handshake for each node every 10 to 30 s, and two appended fields. While the hole lasts, `safe-to-stop` refuses that shard's other replicas, and a drain onto the node [ends by naming it](hidden-spare-takes-seat.md).
 A router of 0.1.0 gives no verdict, and the node then counts.
 
 **What is left.** A hole only between direct clients and a node, and any hole in a cluster with no router. `test_status_names_a_node_that_a_direct_client_cannot_reach` is expected to fail.

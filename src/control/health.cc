@@ -75,6 +75,7 @@ std::string HeldUpBy(const Term& term, const VersionRecord& version, uint32_t sh
   const Duration patience = term.options.replace_after + kElectionGrace;
   const auto is_broken = [&](const std::string& name) {
     if (!term.fleet.IsUp(name)) return term.fleet.SilentFor(name) > patience;
+    if (term.reach.HiddenFor(name, term.fleet) > patience) return true;
     if (const auto unreached_for = term.reach.UnreachedFor(name, term.fleet))
       return *unreached_for > patience;
     if (HasSickDisk(term, name)) return term.fleet.LiveReport(name)->disk_failing_for > patience;

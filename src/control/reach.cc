@@ -40,7 +40,7 @@ void Reach::OnRouterCalled(const std::string& name, bool answered) {
 
 // If the routers reach no node but the leader does, the fault is likelier to be the routers'.
 bool Reach::IsUnreached(const std::string& name, const Fleet& fleet) const {
-  if (by_routers_.BlamedFor(name, fleet)) return true;
+  if (HiddenFor(name, fleet)) return true;
   return by_leader_.Misses(name, fleet) &&
          (by_leader_.any_answered() || fleet.LiveReport(name)->misses_are_faults ||
           by_routers_.Misses(name, fleet));

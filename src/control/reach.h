@@ -37,6 +37,10 @@ class Reach {
   std::optional<Duration> UnreachedFor(const std::string& name, const Fleet& fleet) const {
     return by_leader_.BlamedFor(name, fleet);
   }
+  // The same of the routers' calls.
+  std::optional<Duration> HiddenFor(const std::string& name, const Fleet& fleet) const {
+    return by_routers_.BlamedFor(name, fleet);
+  }
   // Whether it is not unreached, and has answered the leader and a router since it started.
   bool Answers(const std::string& name, const Fleet& fleet) const;
 

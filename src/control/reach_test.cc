@@ -192,6 +192,56 @@ TEST_F(UnreachedNode, IsNoCopyIfOnlyRoutersMissItButKeepsItsSeat) {
   EXPECT_TRUE(MayStop("s0r1"));
 }
 
+class HiddenSpare : public UnreachedNode {
+ protected:
+  HiddenSpare() {
+    router_version = 1;
+    nodes["spare"].takes_routers_calls = false;
+    Run(30s);
+  }
+
+  // Its name alone would make it the second choice.
+  void AddSoundSpare() {
+    AddNode("z");
+    Run(3s);
+  }
+};
+
+TEST_F(HiddenSpare, ComesLastForADrainedSeat) {
+  AddSoundSpare();
+  ASSERT_TRUE(Drain("s0r0").ok());
+  EXPECT_EQ(Saved().replicas[0][0], "z");
+}
+
+TEST_F(HiddenSpare, ComesLastForADeadReplicasSeat) {
+  AddSoundSpare();
+  nodes["s0r0"].running = false;
+  Run(options.replace_after + 20s);
+  EXPECT_EQ(Saved().replicas[0][0], "z");
+  EXPECT_EQ(GetStatus().under_replicated, 0U);
+}
+
+TEST_F(HiddenSpare, ComesLastForTheSeatsOfANewShard) {
+  for (const char* name : {"x", "y"}) AddNode(name);
+  AddSoundSpare();
+  router_version = 2;
+  ASSERT_THAT(Publish(Rebalance("grow", 2)), IsVersion(2));
+  EXPECT_THAT(Saved().replicas[1], ::testing::UnorderedElementsAre("x", "y", "z"));
+}
+
+TEST_F(HiddenSpare, StillMakesTheThirdCopyIfItIsTheOnlyOne) {
+  nodes["s0r0"].running = false;
+  Run(options.replace_after + 20s);
+  EXPECT_TRUE(Holds("spare", 1, 0));
+}
+
+TEST_F(HiddenSpare, IsNamedByADrainThatWaitsForIt) {
+  ASSERT_TRUE(Drain("s0r0").ok());
+  Run(options.replace_after + 20s);
+  EXPECT_TRUE(Holds("s0r0", 1, 0));
+  EXPECT_EQ(GetStatus().nodes.back().held_up_by, "spare");
+}
+
 TEST_F(UnreachedNode, LetsNoOtherStopBeforeARouterHasReachedItsProcessUnderThisLeader) {
   const auto ever_may_stop = [&] {
     bool may_stop = false;

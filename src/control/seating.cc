@@ -28,6 +28,10 @@ bool IsSound(const Term& term, const std::string& name) {
   return term.fleet.IsUp(name) && !HasSickDisk(term, name) && !term.reach.UnreachedFor(name, term.fleet);
 }
 
+bool IsHidden(const Term& term, const std::string& name) {
+  return term.reach.HiddenFor(name, term.fleet).has_value();
+}
+
 bool HoldsAll(const Term& term, const Catalog& catalog, const std::string& name, uint32_t shard) {
   return std::ranges::all_of(catalog.versions, [&](const VersionRecord& version) {
     return shard >= version.holders.size() || term.fleet.Holds(name, version.manifest.identity, shard);
@@ -123,7 +127,7 @@ std::vector<NodeFilter> TiersByMemory(const Term& term, const MemorySteps& steps
   const auto parked = std::make_shared<const ParkedShards>(term.catalog);
   for (const uint64_t bytes : steps) {
     tiers.emplace_back([&term, parked, bytes](const std::string& name) {
-      return MayTakeDuty(term, name) && !term.headway.HadSetback(name) &&
+      return IsFirstChoice(term, name) &&
              std::min(parked->MemoryBeside(term, name), RoomOf(term, name)) >= bytes;
     });
   }
@@ -172,8 +176,8 @@ std::vector<Move> ChooseSuccessors(const Term& term, const std::vector<Seat>& se
     // One that parks the shard already is of more use in its seat, whatever else it parks.
     if (!has_all && (has_copy ? means[node].bytes : parked.MemoryBeside(term, name)) < least_bytes)
       return std::nullopt;
-    const auto step =
-        !has_all && term.headway.HadSetback(name) ? steps.end() : steps.lower_bound(means[node].room);
+    const bool comes_last = has_all ? IsHidden(term, name) : !IsFirstChoice(term, name);
+    const auto step = comes_last ? steps.end() : steps.lower_bound(means[node].room);
     const uint32_t claim = has_copy ? 0U : !spare.wish ? 2U : spare.wish->shard == shard ? 1U : 3U;
     const bool is_smaller = means[node].bytes < replicas_bytes - (replicas_bytes / kEqualLimitParts);
     return Merit{static_cast<uint32_t>(std::distance(steps.begin(), step)), claim + (is_smaller ? 4 : 0)};
@@ -195,6 +199,10 @@ bool MayTakeDuty(const Term& term, const std::string& name) {
   const bool is_draining = member != term.catalog.members.end() && member->second.draining;
   return IsSound(term, name) && !is_draining && !term.catalog.reservations.contains(name) &&
          !term.headway.HadSetbackLately(name);
+}
+
+bool IsFirstChoice(const Term& term, const std::string& name) {
+  return MayTakeDuty(term, name) && !term.headway.HadSetback(name) && !IsHidden(term, name);
 }
 
 uint64_t MemoryOf(const Term& term, const std::string& name) {

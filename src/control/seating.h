@@ -15,6 +15,8 @@ namespace sheaf {
 // disk, answers at its address, is neither draining nor reserved, and has not just failed at another. Whether
 // it has the room depends on the duty.
 bool MayTakeDuty(const Term& term, const std::string& name);
+// Whether it may, has failed at no duty since it started, and is not hidden from the routers.
+bool IsFirstChoice(const Term& term, const std::string& name);
 
 // The limit of a live node.
 uint64_t MemoryOf(const Term& term, const std::string& name);

@@ -57,11 +57,9 @@ bool IsAnyCrowded(const Catalog& catalog) {
   });
 }
 
-// A sound replica gives way to no node that has failed at a duty since it started.
+// A sound replica gives way to no lesser node.
 Nodes WillingSpares(const Term& term) {
-  return Spares(term.catalog, [&](const std::string& name) {
-    return MayTakeDuty(term, name) && !term.headway.HadSetback(name);
-  });
+  return Spares(term.catalog, std::bind_front(IsFirstChoice, std::cref(term)));
 }
 
 // A seat that was asked for stays. So do the sound replicas of a shard that has an unsound or reserved one.
