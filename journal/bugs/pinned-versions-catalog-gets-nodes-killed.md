@@ -11,7 +11,7 @@ But a new catalog is decoded several more times on its way in, and those copies 
 
 **What failed.** Room for four passed the unit test, and the real nodes still died, at the 23rd pin. With eight the publish was refused in three runs of three, and the nodes peaked at about 245 MiB. The figure is measured, not derived.
 
-With 2,000 tiny tables in 256 MiB, the 56th version was refused. That is 2.4 KB for each table of each version, of which 1.2 KB is the room. A spare in the same container peaked at 213 MiB.
+With 2,000 tiny tables in 256 MiB, the 55th version was refused, and a spare in such a container peaked at 213 MiB. With the room for rollbacks that was added since, it is the 30th.
 
 **What is left.** Only a draft's holders can refuse it, so a spare needs as large a container. [Controllers and routers](catalog-gets-controllers-killed.md) have a rule of their own.
 
