@@ -10,4 +10,6 @@ Either half alone would leave a way in: through an election, or through the save
 
 **Cost.** A witness that moves just as another dies now stops publishing, as it already did 2 s later. A node of 0.1.0 still ends its catching up at once.
 
+It caused [a loop of elections](moved-witnesses-storm-of-elections.md).
+
 **Tests.** `CopyOfAWitnessTest.NorBesideOneThatHasOnlyJustFallenSilent`, with and without an election, and `NodeLeaseTest.AWitnessThatHasMovedIsCatchingUpUntilASaveListsItThere`.

@@ -176,6 +176,21 @@ TEST_P(CopyOfAWitnessTest, NorBesideOneThatHasOnlyJustFallenSilent) {
   EXPECT_TRUE(Publish(Replace("two")).ok());
 }
 
+TEST_F(LeaseTermsTest, WitnessesThatMoveWithinTheirLeasesMakeOneColdStart) {
+  Run(10s);
+  const uint64_t epoch = Saved().stamp.revision.epoch;
+  for (const char* name : {"s0r1", "s0r2"}) nodes[name].running = false;
+  Run(100ms);
+  for (const char* name : {"s0r1", "s0r2"}) {
+    nodes[name].description.info.address = Cat(name, ":2");
+    Restart(name);
+  }
+  Run(10s);
+  EXPECT_EQ(Saved().stamp.revision.epoch, epoch + 1);
+  EXPECT_EQ(std::ranges::count(Saved().events, "cold-start", &Event::action), 1);
+  EXPECT_TRUE(Publish(Replace("two")).ok());
+}
+
 // Open, since they may really have moved: journal/bugs/snapshot-of-cut-off-witness-splits-majority.md.
 TEST_F(LeaseTermsTest, KnownGapNorDoCopiesOfAllTheSilentOnes) {
   for (const char* name : {"s0r1", "s0r2"}) {

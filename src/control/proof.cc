@@ -612,6 +612,11 @@ void Proof::SeekProof() {
     if (!accepted_loss_ || !std::ranges::all_of(Awaited(), is_lost)) return;
     if (!HaveLiveNodesPromised() && term_.now() - ballot_at_ < kSyncGrace) return;
   }
+  // The first save must list the witnesses where they are, and records no move while the old lease lasts.
+  const auto may_be_listed = [&](const WitnessId& witness) {
+    return HasPromised(witness) && !term_.fleet.HasLeasedToNamesake(witness.name);
+  };
+  if (proven && newest_ && !HasMajority(*newest_, may_be_listed)) return;
   if (newest_ && newest_->just_restored && !MayEndRestore()) return;
 
   // The found catalog may be a save that never came into force, so it is saved as it is before any edit. A
