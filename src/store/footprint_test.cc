@@ -29,6 +29,23 @@ TEST(Footprint, ARestartLoadsWhatBranchesShareOnceThoughTheyParted) {
   EXPECT_LT(node.store->usage().memory_bytes, before * 11 / 10);
 }
 
+TEST(Footprint, OlderVersionsThatComeBackShareTheirRowsWithEachOther) {
+  constexpr uint64_t kNewest = 21;
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  std::vector<CopyKey> older;
+  for (uint64_t number = 2; number <= kNewest; ++number) {
+    ASSERT_OK(
+        node.Publish(number, number - 1, {{"t", Fill(kPatch, number, kRows / 50, kRowBytes, number, 50)}}));
+    older.push_back(Key(number - 1));
+  }
+  const uint64_t before = node.store->usage().memory_bytes;
+  for (const CopyKey& key : older) node.store->Unload(key);
+  EXPECT_THAT(node.store->Reload(older), testing::SizeIs(older.size()));
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_LT(node.store->usage().memory_bytes, before * 3 / 2);
+}
+
 // Slots and indexes come from elsewhere.
 size_t BytesFromMalloc() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 

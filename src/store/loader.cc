@@ -111,7 +111,10 @@ class TableLoader {
       Relative& nearest = common == other.size() ? parent : other_kin;
       if (common > nearest.common_layers) nearest = {snapshot.get(), common};
     }
-    if (other_kin.common_layers > parent.common_layers) {
+    // Versions that were all built beside one descendant would each have their own of the rows that it
+    // replaced.
+    const bool prefers_parent = parent.snapshot != nullptr && other_kin.common_layers == chain.size();
+    if (other_kin.common_layers > parent.common_layers && !prefers_parent) {
       Result<Snapshot::Handle> built = builder_.BuildBeside(*other_kin.snapshot, chain);
       if (built.status().code() != Code::kCorrupt) return built;  // That may be the relative's fault.
     }
