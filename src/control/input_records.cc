@@ -157,6 +157,11 @@ Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, Draf
   if (part.upload != request.part.upload || draft.commit_requested || draft.state != DraftState::kWriting)
     return {};
   part.saves.clear();
+  // Its rows would not show which tables it has files of.
+  const bool has_empty_table = std::ranges::any_of(request.files, [&](const auto& each) {
+    const DraftTable* table = draft.FindTable(each.first);
+    return table != nullptr && !HasTable(part, {}, table - draft.tables.data());
+  });
   for (const auto& [name, files] : request.files) {
     const DraftTable* table = draft.FindTable(name);
     if (table == nullptr) continue;
@@ -164,7 +169,7 @@ Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, Draf
       SHEAF_TRY(CheckIsNoLeftover(files, *served));
     for (const SaveSpan& span : files.saves) {
       std::vector<uint16_t>& tables = part.saves[span];
-      if (span.is_reused) tables.push_back(table - draft.tables.data());
+      if (span.is_reused || has_empty_table) tables.push_back(table - draft.tables.data());
     }
   }
   for (const uint32_t other : std::views::keys(draft.parts)) {

@@ -50,6 +50,22 @@ std::optional<DeltaStamp> StampOfSealed(const TableSource& table, const Seal& se
   return stamp;
 }
 
+// A folder above may have been sealed much later, and one rank's much earlier.
+int64_t LastWritten(const TableSource& table, const RecordedSums& sums) {
+  int64_t last = 0;
+  for (const fs::path& path : table.files) {
+    const fs::path file = NormalPath(path);
+    int64_t first = 0;
+    for (const auto& [folder, seal] : sums.seals) {
+      const auto sealed = seal.files.find(file);
+      if (sealed != seal.files.end() && (first == 0 || sealed->second.written_in < first))
+        first = sealed->second.written_in;
+    }
+    last = std::max(last, first);
+  }
+  return last;
+}
+
 Result<std::optional<DeltaStamp>> StampOfDelta(const TableSource& table, const RecordedSums& sums) {
   for (const auto& [folder, seal] : sums.seals) {  // The outermost comes first.
     if (HasAll(seal.files, table.files)) return StampOfSealed(table, seal);
@@ -85,7 +101,8 @@ Result<SourceFiles> SurveySource(const TableSource& table, const RecordedSums& s
   for (const fs::path& file : table.files) unlisted.insert(NormalPath(file));
   SourceFiles survey{.count = static_cast<uint32_t>(unlisted.size()),
                      .allow_unlisted = sums.is_partial || NamesRecord(skip, std::string(kSumsFile)),
-                     .complete = table.counted};
+                     .complete = table.counted,
+                     .made_ns = LastWritten(table, sums)};
   ListReach reach = ListReach::kParts;
   const fs::path home = NormalPath(table.home);
   for (const auto& [list, listed] : sums.lists) {

@@ -46,6 +46,7 @@ struct SourceFiles {
   std::optional<ListReach> reach;
   std::optional<DeltaStamp> delta;  // if it has a seal or a marker
   std::vector<SaveSpan> saves;      // by each of its seals, the outermost first
+  int64_t made_ns = 0;  // the publisher's own: the last save to write one, by its earliest seal. 0 with none.
   SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach, delta, saves)
 };
 

@@ -150,8 +150,7 @@ Status PartUpload::WriteInput(const Input& input) {
 void PartUpload::NoteWhenMade(const Input& input) {
   for (const InputTable& table : input.tables) {
     int64_t made_ns = table.rows > 0 ? began_ns_ : 0;
-    if (table.files && !table.files->saves.empty())
-      made_ns = std::ranges::min(table.files->saves, {}, &SaveSpan::last_changed).last_changed;
+    if (table.files && table.files->made_ns != 0) made_ns = table.files->made_ns;
     part_.made_ns = std::max(part_.made_ns, made_ns);
   }
 }

@@ -523,6 +523,30 @@ def a_drafts_delta_after_a_rebuild_under_a_new_name(job: Job) -> Send:
     return how
 
 
+def add_rebuild_around_a_delta(rewrites: bool) -> None:
+    def history(job: Job) -> Send:
+        def save(rank: int) -> None:
+            job.write(folder := f"../whole/t/rank{rank}", 1, rank)
+            job.seal(folder)
+
+        save(0)
+        job.write("delta/t", 2, 1)
+        job.seal()
+        save(0 if rewrites else 1)
+        job.seal("../whole")
+        assert not job.send(Send(("../whole",)))
+        job.rows["t", 1] = 2
+        job.write_dense()
+        return Send(("delta",), delta=True)
+
+    name = "was written again with its bytes" if rewrites else "had its last rank's seal"
+    DOUBTFUL[f"a delta from before a rebuild {name}"] = history, ("--skip '*:time'",)
+
+
+add_rebuild_around_a_delta(rewrites=False)
+add_rebuild_around_a_delta(rewrites=True)
+
+
 def through_tar(job: Job) -> None:
     """Into another folder, with its times cut to the second."""
     restored = job.out.with_name("restored")
@@ -569,6 +593,22 @@ def test_a_drafts_parts_are_compared_across_seals(job: Job, before: str, between
     save_twice(job, "rank0/t rank1/t", before)
     job.write_dense()
     assert "two saves" in job.end(Send(RANKS[::-1], by_draft=True, after_part=save_again))
+
+
+def test_an_empty_part_joins_no_later_save(job: Job) -> None:
+    def save_again() -> None:
+        for rank in range(2):
+            job.write(f"rank{rank}/t", 2, rank)
+        job.seal()
+
+    for rank in range(2):
+        job.write(f"rank{rank}/t", 1, rank)
+    np.save(job.out / "rank0/t/ids.npy", np.zeros(0, np.int64))
+    np.save(job.out / "rank0/t/vectors.npy", np.zeros((0, 4), np.float32))
+    for name in "ids", "vectors":
+        job.date(f"rank0/t/{name}.npy")
+    assert job.end(Send(RANKS, by_draft=True)) == ""
+    assert "two saves" in job.send(Send(RANKS, by_draft=True, after_part=save_again))
 
 
 def test_the_advised_flag_joins_ranks_that_each_seal_the_shared_folder(job: Job) -> None:
