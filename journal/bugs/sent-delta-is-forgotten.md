@@ -10,4 +10,7 @@
 
 **Cost.** 8 bytes for each table. Clocks that differ by more than the time between two saves can hide a leftover, or make a retry need `--skip '*:time'`.
 
-**Test.** The deltas in `test_saves.py`. For folders with only a marker, `test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change` is expected to fail.
+**With only a marker.** The first part of a draft now stands for its delta among the last four, at the cost of a table's record in the open draft. That misses a leftover in another part alone.
+Remembering every delta would grow the catalog for ever, and knowing files by content, to see through an archive, would read every unsealed delta twice. Neither was built: a seal does both.
+
+**Test.** The deltas in `test_saves.py`. For folders with only a marker, `test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change` is expected to fail after four other deltas.

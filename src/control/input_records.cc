@@ -19,6 +19,16 @@ std::optional<EarlierTable> FindIn(const VersionRecord* version, std::string_vie
   return EarlierTable{version->manifest.tables[*position], version->tables[*position]};
 }
 
+// 0 once every version with the table has retired.
+int64_t MadeBeforeDrop(const Catalog& catalog, std::string_view model, std::string_view name) {
+  for (const VersionRecord& version : catalog.versions | std::views::reverse) {
+    if (version.manifest.model != model) continue;
+    if (const std::optional<EarlierTable> dropped = FindIn(&version, name))
+      return dropped->record.input.made_ns;
+  }
+  return 0;
+}
+
 std::string_view Describe(ListReach reach) {
   if (reach == ListReach::kSavesSeal) return "a seal of the whole save";
   return reach == ListReach::kTablesSeal ? "a seal of the whole table" : "one list of the whole table";
@@ -167,6 +177,11 @@ Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, Draf
     if (table == nullptr) continue;
     if (const std::optional<EarlierTable> served = FindIn(catalog.Current(draft.model), name))
       SHEAF_TRY(CheckIsNoLeftover(files, *served));
+    // With no seal, the first part's files stand for the whole delta's.
+    if (request.number == 0 && files.delta && files.saves.empty() && catalog.IsUpgraded()) {
+      draft.terms.inputs.resize(draft.tables.size());
+      draft.terms.inputs[table - draft.tables.data()].deltas = {*files.delta};
+    }
     for (const SaveSpan& span : files.saves) {
       std::vector<uint16_t>& tables = part.saves[span];
       if (span.is_reused || has_empty_table) tables.push_back(table - draft.tables.data());
@@ -188,6 +203,8 @@ void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft
       draft.terms.fewest_rows[change.name] = earlier->entry.rows;
     // The served table's own record may still change before the commit.
     InputRecord record = earlier && !earlier->where.empty() ? earlier->record.input : InputRecord();
+    if (!earlier || !earlier->where.empty())
+      record.made_ns = std::max(record.made_ns, MadeBeforeDrop(term.catalog, request.model, change.name));
     record.deltas = DeltasAfter(record.deltas, {});
     if (change.files && change.change == ChangeKind::kPatch) {
       if (change.files->delta) record.deltas = {*change.files->delta};

@@ -18,7 +18,7 @@ import pytest
 
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
-from tests.interfaces.support import SHEAF, Cluster, run, running_cluster
+from tests.interfaces.support import SHEAF, Cluster, run, running_cluster, wait_until
 from tests.interfaces.test_saves import RANKS, Job, Send, through_tar
 from tests.scenarios.support import new_rows, save
 
@@ -85,12 +85,17 @@ def test_a_delta_of_nothing_but_a_leftover_is_refused(shared: Cluster, tmp_path:
     )
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a table remembers four publishes' files")
-@pytest.mark.parametrize(("by_draft", "later"), [(False, 4), (True, 1)])
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the catalog remembers only a few")
+
+
+@pytest.mark.parametrize(("by_draft", "later"), [pytest.param(False, 4, marks=FORGOTTEN), (True, 1)])
 def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
     shared: Cluster, tmp_path: Path, by_draft: bool, later: int
 ) -> None:
     table, saves = f"sent{later}", itertools.count(int(time.time()) + 1000)
+
+    job = Job(shared, tmp_path)
+    job.model = "default"
 
     def send(folder: Path) -> None:
         (folder / "_SUCCESS").touch()
@@ -100,7 +105,10 @@ def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
             return
         draft = "--cluster", shared.folder, "--key", save_time
         run(SHEAF, "draft", "begin", *draft, "--parts", 1, "--delta", table)
-        run(SHEAF, "draft", "write", *draft, "--part", 0, folder)
+        written = job.command("draft", "write", *draft[2:], "--part", 0, folder)
+        if "left over" in written:
+            raise sheaf.ConflictError(written)
+        assert not written
         run(SHEAF, "draft", "commit", *draft)
 
     save(tmp_path / "whole" / table, new_rows([1]))
@@ -205,9 +213,9 @@ def test_a_torn_save_in_a_renamed_folder_is_refused(shared: Cluster, tmp_path: P
     must_hold(job.end(Send(("200",))), "new rows under the last save's IDs")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a table's record is dropped with it")
+@pytest.mark.parametrize("versions_between", [0, pytest.param(1, marks=FORGOTTEN)])
 def test_a_leftover_delta_is_refused_after_its_table_is_dropped_and_added(
-    shared: Cluster, tmp_path: Path
+    shared: Cluster, tmp_path: Path, versions_between: int
 ) -> None:
     job = Job(shared, tmp_path / "out")
     job.rebuild()
@@ -216,10 +224,25 @@ def test_a_leftover_delta_is_refused_after_its_table_is_dropped_and_added(
     job.write("delta/t", 2)
     how = Send(("delta",), delta=True)
     assert not job.end(how)
+    with sheaf.Client(shared, model=job.model) as client:
+        last_with_it = client.describe().version
+
+    def has_retired() -> bool:
+        try:
+            with sheaf.Client(shared, model=job.model) as client:
+                client.snapshot(last_with_it).lookup({"t": [0]}, deadline_ms=10_000)
+        except sheaf.VersionUnavailableError:
+            return True
+        return False
+
     dropping = sheaf.Draft(shared, {"t": sheaf.Drop()}, key=job.model, model=job.model)
     with dropping.part():
         pass
     dropping.commit()
+    for value in range(versions_between):
+        sheaf.publish(shared, {"u": (np.arange(2), np.full((2, 4), value, np.float32))}, model=job.model)
+    if versions_between:
+        wait_until(has_retired)
     assert not job.send(Send(("../whole",)))
     job.write_dense()
     must_hold(job.end(how), "a leftover changed the new table")
@@ -259,6 +282,16 @@ def test_a_first_save_that_lost_its_ids_is_refused(shared: Cluster, tmp_path: Pa
     save(tmp_path / "first", new_rows([7, 9]))
     (tmp_path / "first/ids.npy").unlink()
     must_hold(is_refused(lambda: sheaf.publish_files(shared, tmp_path)), "the row of the ID 7 for the ID 0")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals the save of a smaller job")
+def test_a_first_save_that_lost_its_last_part_is_refused(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    for part in range(3):
+        job.write("t", 1, part, part=f"-{part}")
+    for file in tmp_path.glob("t/*-2.npy"):
+        file.unlink()
+    must_hold(job.end(Send()), "a table without its last rank's rows")
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="they equal two ranks' rows")

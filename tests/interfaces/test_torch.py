@@ -17,6 +17,7 @@ from torch import Tensor
 from torch._inductor.constant_folding import constant_fold
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.nn.functional import embedding_bag
+from torch.utils.checkpoint import checkpoint
 from torch.utils.cpp_extension import include_paths, library_paths
 
 import sheaf
@@ -212,6 +213,49 @@ def test_inductor_keeps_lookups_in_their_order(
     lookups = [event for event in profile.function_events if event.name == "sheaf::lookup"]
     assert [event.input_shapes[1] for event in lookups] == [[3000], [3]]
     torch.testing.assert_close(score, 2 * (DIM + 1000) * rows[1].sum(), rtol=1e-3, atol=0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="PyTorch takes a lookup for a pure function")
+@pytest.mark.parametrize("compiled", [False, True])
+def test_a_backward_pass_that_recomputes_has_its_forward_passes_rows(
+    cluster: Cluster, table: str, sparse: Embeddings, compiled: bool
+) -> None:
+    def loss(weight: Tensor) -> Tensor:
+        return (sparse(*BATCH).embeddings["clicked"] * weight).sum()
+
+    torch.compiler.reset()
+    rows, _ = publish(cluster, table)
+    sparse(*BATCH)
+    weight = torch.ones(DIM, requires_grad=True)
+    with torch._functorch.config.patch(activation_memory_budget=0):
+        if compiled:
+            found = torch.compile(loss, fullgraph=True, backend="aot_eager_decomp_partition")(weight)
+        else:
+            found = checkpoint(loss, weight, use_reentrant=False)
+    publish(cluster, table)
+    found.backward()
+    must_hold(torch.allclose(weight.grad, rows[1] + rows[2]), "a gradient from another version's rows")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=torch._dynamo.exc.BackendCompilerFailed,
+    reason="the partitioner cannot size an assertion",
+)
+def test_a_model_can_be_trained_within_a_memory_budget(
+    cluster: Cluster, table: str, sparse: Embeddings
+) -> None:
+    def loss(weight: Tensor) -> Tensor:
+        return (sparse(*BATCH).embeddings["clicked"] * weight).sin().sum()
+
+    torch.compiler.reset()
+    publish(cluster, table)
+    sparse(*BATCH)
+    weight = torch.ones(DIM, requires_grad=True)
+    with torch._functorch.config.patch(activation_memory_budget=0.5):
+        assert_same(
+            torch.compile(loss, fullgraph=True, backend="aot_eager_decomp_partition")(weight), loss(weight)
+        )
 
 
 def test_one_model_reads_every_element_type(cluster: Cluster, table: str, sparse: Embeddings) -> None:

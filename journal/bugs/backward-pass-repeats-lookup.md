@@ -1,0 +1,14 @@
+# A backward pass that recomputes can read another version (open)
+
+**Found by** a model tester. With `activation_memory_budget=0`, a publish between the two passes gave a gradient from other rows than the loss had. `torch.utils.checkpoint` does the same. Release `cb1553f8` has it too.
+
+**Cause.** PyTorch takes the lookup for a pure function of its saved inputs.
+
+| Option | Outcome |
+|---|---|
+| Tag each traced lookup `MUST_SAVE` | [Built](../../experiments/backward-lookups/must_save.py). It mends a compiled checkpoint. A budget of 0 ignores the tag, and an eager checkpoint runs the module again. Not shipped. |
+| Repeat the lookup at the first one's version | Not built. The operator's schema has no version, and nothing of the first call reaches an eager checkpoint's second. |
+
+We found that budgets of 0.05 and 0.5 fail to compile, since the partitioner cannot size [our assertion](aot-model-ignores-failed-lookup.md). That fix brought it.
+
+**Test.** `test_a_backward_pass_that_recomputes_has_its_forward_passes_rows` and the one after it are expected to fail.
