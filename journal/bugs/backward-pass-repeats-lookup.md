@@ -9,6 +9,6 @@
 | Tag each traced lookup `MUST_SAVE` | [Built](../../experiments/backward-lookups/must_save.py). It mends a compiled checkpoint. A budget of 0 ignores the tag, and an eager checkpoint runs the module again. Not shipped. |
 | Repeat the lookup at the first one's version | Not built. The operator's schema has no version, and nothing of the first call reaches an eager checkpoint's second. |
 
-We found that budgets of 0.05 and 0.5 fail to compile, since the partitioner cannot size [our assertion](aot-model-ignores-failed-lookup.md). That fix brought it.
+We found that budgets of 0.05 and 0.5 can fail to compile, since the partitioner cannot size [our assertion](aot-model-ignores-failed-lookup.md). That fix brought it: release `cb1553f8` repeats the lookup instead.
 
 **Test.** `test_a_backward_pass_that_recomputes_has_its_forward_passes_rows` and the one after it are expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** The earlier seal's files are found by name.
 
-**Outcome.** Finding them by checksum and time was not built. [A sound save leaves the same folder](../inputs-that-look-alike.md), and the manual promises that a new folder needs no flag.
-A kept file of vectors has no such twin, but only its name tells it from kept IDs. That was not tried.
+**Outcome.** Finding them by checksum and time [was built](../../experiments/rank-seals/place-and-rename.patch), and catches it. But it refuses [a sound save that leaves the same folder](../inputs-that-look-alike.md), and the manual promises that a new folder needs no flag. Not shipped.
+A kept file of vectors has no such twin, but only its name tells it from kept IDs. [Such a guess](../exact-seals.md#evidence-in-place-of-names) has served wrong rows before, and was not tried again.
 
 **Test.** `test_a_torn_save_in_a_renamed_folder_is_refused` is expected to fail.

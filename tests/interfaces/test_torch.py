@@ -242,17 +242,17 @@ def test_a_backward_pass_that_recomputes_has_its_forward_passes_rows(
     raises=torch._dynamo.exc.BackendCompilerFailed,
     reason="the partitioner cannot size an assertion",
 )
-def test_a_model_can_be_trained_within_a_memory_budget(
-    cluster: Cluster, table: str, sparse: Embeddings
-) -> None:
+def test_a_model_can_be_trained_within_a_memory_budget(cluster: Cluster, table: str) -> None:
+    sparse = Embeddings(cluster, {"clicked": (table, "sum")}, deadline_ms=DEADLINE_MS, dims={table: DIM})
+
     def loss(weight: Tensor) -> Tensor:
-        return (sparse(*BATCH).embeddings["clicked"] * weight).sin().sum()
+        ids = torch.ones(300, dtype=torch.int64)
+        return (sparse(ids, ids).embeddings["clicked"] * weight).sin().sum()
 
     torch.compiler.reset()
     publish(cluster, table)
-    sparse(*BATCH)
     weight = torch.ones(DIM, requires_grad=True)
-    with torch._functorch.config.patch(activation_memory_budget=0.5):
+    with torch._functorch.config.patch(activation_memory_budget=0.05):
         assert_same(
             torch.compile(loss, fullgraph=True, backend="aot_eager_decomp_partition")(weight), loss(weight)
         )
