@@ -14,6 +14,7 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | Ranks that seal their own folders | Rank 1 seals an hour before rank 0, or has nothing new to save. | Rank 1 wrote nothing, and its folder is the last job's. | One seal for the job. [Comparing with the served table](bugs/draft-mixes-seals-that-share-nothing.md) refused a sound draft. |
 | A folder that is emptied during a draft | Two machines start from one checkpoint. Each saves its own rank over it, and seals the whole. | One folder is emptied, saved and sealed again between the parts. | A new folder for each save. |
 | A renamed folder below a seal | A job saves vectors into a new folder, links its fixed IDs in, and removes the last. | It renames the last folder, saves vectors over it, and dies before its IDs. | Saving into an empty folder. |
+| A file that is gone beside a lone one | An old checkpoint is removed, and the best is published. | The file had its IDs, or another rank's rows. | A folder for each table, or a served table's IDs and size. |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
 | A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. The expected failure compares both files' bytes, as does the next. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |

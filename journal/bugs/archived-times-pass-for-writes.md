@@ -5,8 +5,9 @@ That fix also refused an older step that was copied back with its times, since i
 
 **Cause.** Any later time counted as a write, and no earlier one.
 
-**Fix.** A time is unchanged from two seconds before the recorded one to a microsecond after. Other bytes count as damage if the time is within a microsecond, or is cut to the second.
+**Fix.** A time is unchanged up to a microsecond after the recorded one. One that is over two seconds earlier counts as a write only if some file with other bytes went back too.
+Without that condition, a model tester got a torn save through with a zip from another time zone. Other bytes count as damage if the time is within a microsecond, or is cut to the second.
 
-**Cost.** A step that is under two seconds older needs `--as-is`. An archive that moves times back by a zone's hours passes for a save, as does [a copy that loses them](../inputs-that-look-alike.md).
+**Cost.** A step that is under two seconds older needs `--as-is`. An archive that moves times forward by a zone's hours passes for a save, as does [a copy that loses them](../inputs-that-look-alike.md).
 
-**Test.** `SealTest.AnArchiveThatRoundsTimesWritesNothingAndHidesNoDamage`, and `an_older_step_that_is_copied_back_with_its_times` in `test_saves.py`.
+**Test.** `SealTest.AnArchiveThatRoundsTimesWritesNothingAndHidesNoDamage`, the one before it, and `an_older_step_that_is_copied_back_with_its_times` in `test_saves.py`.

@@ -10,11 +10,15 @@
 | Count a loss as a change of its folder | Removing a sent delta from a queue would stop those that wait beside it. |
 | The seal notes what has gone, and the publish judges | **Chosen.** Only a publish knows which files are one table. |
 
-**Fix.** A publish is refused if a file has gone from a table, or from a partition of it, that was not written again. Without `--table`, so is one that has lost a table and has no new one.
-A lone file is held to that only if it has no IDs. Each folder keeps only its last losses, and only while it has older files.
+**Fix.** A publish is refused if a file has gone from a table's folder, or from a partition of it, that was not written again. Without `--table`, so is one that has lost a table and has no new one.
+Each folder keeps only its last losses, and only while it has older files.
 
-**Cost.** A line in the list for each such file. Removing a file on purpose beside a table that stays needs `--as-is`, or `--skip NAME`.
+**Cost.** A line in the list for each such file. Removing a file on purpose beside a table that stays needs `--as-is`, even a file of settings, which is known only by its content.
 
-**Left.** A loss that `--skip` excuses replaces the note of an earlier one in the same folder.
+**What it broke.** A model tester found two faults in its first form, and both parts are undone. It held lone and loose files to any loss beside them, and so refused `best.ckpt` beside rotated checkpoints.
+And it advised `--skip deleted.npy`, which also passed over other tables' deletes.
 
-**Test.** `SealTest.NewsElsewhereHidesNoLossFromATableThatWasNotWritten` and the two after it. In `test_saves.py`, `a_deltas_lost_deletes_beside_new_weights`, `a_queue_whose_sent_deltas_are_removed` and `test_a_new_partition_excuses_only_the_loss_of_a_whole_one`.
+**Left.** A loss beside such files [looks like a rotation](../inputs-that-look-alike.md). A loss that `--skip` excuses replaces the note of an earlier one in the same folder, since keeping all would grow the list for ever.
+`test_a_lone_file_whose_ids_are_lost_between_seals_is_refused` and the one after it are expected to fail.
+
+**Test.** `SealTest.NewsElsewhereHidesNoLossFromATableThatWasNotWritten` and the three after it. In `test_saves.py`, `a_deltas_lost_deletes_beside_new_weights`, `a_queue_whose_sent_deltas_are_removed` and `test_a_new_partition_excuses_only_the_loss_of_a_whole_one`.

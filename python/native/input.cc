@@ -187,7 +187,7 @@ void CheckMarkers(Input& self, const Path& path, const Paths& files, const Paths
     if (may_have_leftovers) SHEAF_TRY(CheckDeltaHasNoLeftovers({parts}, sums, skip));
     const std::set<Path> names(std::views::keys(parts).begin(), std::views::keys(parts).end());
     SHEAF_TRY(self.one_save.AddTable(names, sums.seals, skip, self.delta));
-    SHEAF_TRY(CheckNoneHasGone(names, path, /*at_any_depth=*/true, sums.seals, skip));
+    SHEAF_TRY(CheckNoneHasGone(names, path, sums.seals, skip));
     return CheckUnmarkedTables({parts}, self.watch, sums, skip);
   });
   self.passed_over.insert(self.passed_over.end(), sums.notices.begin(), sums.notices.end());

@@ -66,7 +66,7 @@ SaveSpan SavesOf(const std::set<fs::path>& files, const Seal& seal, const std::s
   return span;
 }
 
-Status CheckNoneHasGone(const std::set<fs::path>& files, const fs::path& folder, bool at_any_depth,
+Status CheckNoneHasGone(const std::set<fs::path>& files, const fs::path& folder,
                         const std::map<fs::path, Seal>& seals, const std::set<std::string>& skip) {
   const fs::path home = NormalPath(folder);
   for (const Seal& seal : std::views::values(seals)) {
@@ -81,14 +81,12 @@ Status CheckNoneHasGone(const std::set<fs::path>& files, const fs::path& folder,
     if (last_written.empty()) continue;
     const int64_t last_of_all = std::ranges::max(std::views::values(last_written));
     for (const auto& [gone, save] : seal.gone) {
-      if (at_any_depth ? !IsWithin(gone, home) : RealPath(gone.parent_path()) != RealPath(home)) continue;
+      if (!IsWithin(gone, home)) continue;
       const auto partition = last_written.find(PartitionOf(gone, skip));
       if ((partition == last_written.end() ? last_of_all : partition->second) >= save) continue;
-      return Error(
-          Code::kInvalidArgument, gone,
-          " was in an earlier seal and is gone, though the files beside it were not written again. If "
-          "it was removed on purpose, seal the folder with --as-is, or give ",
-          SkipFlag(gone.filename().native()));
+      return Error(Code::kInvalidArgument, gone,
+                   " was in an earlier seal and is gone, though the files beside it were not written again. "
+                   "If it was removed on purpose, seal the folder with --as-is");
     }
   }
   return {};

@@ -27,7 +27,7 @@ SaveSpan SavesOf(const std::set<std::filesystem::path>& files, const Seal& seal,
 // Fails if a file has gone from `folder` since any of `files` was written, or any of them in its partition.
 // They are then what is left of a save.
 Status CheckNoneHasGone(const std::set<std::filesystem::path>& files, const std::filesystem::path& folder,
-                        bool at_any_depth, const std::map<std::filesystem::path, Seal>& seals,
+                        const std::map<std::filesystem::path, Seal>& seals,
                         const std::set<std::string>& skip);
 
 // Takes the tables of one input.

@@ -82,10 +82,22 @@ class Sealer {
            ModifiedNs(file) == time_ns - (time_ns % 1'000'000'000);
   }
 
-  // A time that is earlier than any rounding explains is that of an older save, which was copied back.
+  static bool IsOlder(const SealedFile& before, const SealedFile& now) {
+    return before.times && ModifiedNs(now) < ModifiedNs(before) - kCoarsestTimeNs;
+  }
+
+  // An older save that is copied back has other bytes too. An archive from another zone has only the times.
+  bool HasGoneBack(const SumsFile& earlier) const {
+    return std::ranges::any_of(watch_.files(), [&](const fs::path& file) {
+      const auto before = earlier.files.find(file.lexically_relative(top_));
+      if (before == earlier.files.end()) return false;
+      const SealedFile& now = list_.files.at(before->first);
+      return now.digest != before->second.digest && IsOlder(before->second, now);
+    });
+  }
+
   static bool WasWrittenAgain(const SealedFile& before, const SealedFile& now, int64_t listed_ns) {
     const int64_t before_ns = before.times ? ModifiedNs(before) : listed_ns;
-    if (before.times && ModifiedNs(now) < before_ns - kCoarsestTimeNs) return true;
     return ModifiedNs(now) > before_ns && !HasTime(now, before_ns);
   }
 
@@ -111,12 +123,14 @@ class Sealer {
     }
     list_.save = std::max(list_.save, earlier->save + 1);  // Clocks differ, and go back.
     DateFiles();
+    const bool has_gone_back = HasGoneBack(*earlier);
     for (auto& [name, file] : list_.files) {
       const auto found = earlier->files.find(name);
       if (found == earlier->files.end() || found->second.digest != file.digest) continue;
       const SealedFile& before = found->second;
       file.changed_in = before.changed_in;
-      if (!WasWrittenAgain(before, file, listed_ns)) file.written_in = before.written_in;
+      if (!WasWrittenAgain(before, file, listed_ns) && !(has_gone_back && IsOlder(before, file)))
+        file.written_in = before.written_in;
     }
     if (earlier->is_seal) LeaveLateMarkersUndated(*earlier, listed_ns);
     if (!has_news && listed_ns != earlier->modified_ns) {

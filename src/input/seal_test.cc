@@ -363,9 +363,10 @@ TEST_F(SealTest, NewsElsewhereHidesNoLossFromATableThatWasNotWritten) {
   for (const char* rows : {"ef", "gh"}) {
     out_.Put("b/vectors.npy", PairsNpy(rows));
     ASSERT_EQ(Seal(), "");
-    for (const char* path : {"", "a", "a/vectors.npy"})
+    for (const char* path : {"", "a"})
       EXPECT_THAT(Scan(path, {.only = {"a"}}), HasSubstr("a/ids.npy was in an earlier seal")) << path;
     EXPECT_THAT(Scan(), HasSubstr("a/ids.npy was in an earlier seal"));
+    EXPECT_THAT(Scan(), Not(HasSubstr("--skip")));  // It would pass over other tables' files of that name.
     EXPECT_EQ(Scan("", {.only = {"b"}}), "");
     EXPECT_EQ(Scan("", {.skip = {"ids.npy"}}), "");
   }
@@ -399,6 +400,29 @@ TEST_F(SealTest, CheckpointsThatComeAndGoStopNoFrozenTableAndDoNotPileUp) {
     EXPECT_EQ(Scan("", {.skip = {"dense*", "step*"}}), "");
   }
   EXPECT_THAT(List(), Not(HasSubstr("step1")));
+}
+
+TEST_F(SealTest, NorOneThatIsChosenFromAmongThem) {
+  const auto save = [this](const char* name) {
+    out_.Put(name, Safetensors({{"emb.weight", "F32", "1,2", Raw<float>({1, 2})}}));
+    ASSERT_EQ(Seal(), "");
+  };
+  save("run/best.safetensors");
+  save("run/last.safetensors");
+  fs::remove(Path("run/last.safetensors"));
+  out_.Put("a/vectors.npy", PairsNpy("ef"));
+  ASSERT_EQ(Seal(), "");
+  for (const char* path : {"run", "run/best.safetensors"})
+    EXPECT_EQ(Scan(path, {.only = {"emb"}}), "") << path;
+}
+
+TEST_F(SealTest, AnArchiveFromAnotherTimeZoneWritesNothing) {
+  out_.Put("a/ids.npy", IdsNpy({7}));
+  ASSERT_EQ(Seal(), "");
+  MakeOld("a/vectors.npy");
+  out_.Put("a/ids.npy", IdsNpy({8}));
+  ASSERT_EQ(Seal(), "");
+  EXPECT_THAT(Scan(), HasSubstr("vectors.npy was in the folder's previous seal"));
 }
 
 TEST_F(SealTest, AnArchiveThatRoundsTimesWritesNothingAndHidesNoDamage) {

@@ -506,25 +506,18 @@ TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::s
   return source;
 }
 
-// With a choice of tables, other folders may come and go. A lone file can only have lost its IDs.
-Status CheckLostNothing(const fs::path& path, const PartsByTable& found, const Input& input,
-                        const RecordedSums& sums, const FolderOptions& options) {
+// Beside a lone file or a choice of tables, checkpoints come and go.
+Status CheckLostNothing(const fs::path& path, const PartsByTable& found, const RecordedSums& sums,
+                        const FolderOptions& options) {
   if (sums.seals.empty()) return {};
-  if (InputIsFile(path)) {
-    if (std::ranges::none_of(input.tables, &InputTable::numbered)) return {};
-    return CheckNoneHasGone({path}, NormalPath(path).parent_path(), false, sums.seals, options.skip);
-  }
   std::set<fs::path> all;
-  bool some_are_loose = false;
   for (const auto& [name, table] : found) {
     TableSource source = SourceOf(path, table, options.skip);
     if (source.has_own_folder)
-      SHEAF_TRY(CheckNoneHasGone(source.files, source.home, true, sums.seals, options.skip));
-    some_are_loose |= !source.has_own_folder;
+      SHEAF_TRY(CheckNoneHasGone(source.files, source.home, sums.seals, options.skip));
     all.merge(source.files);
   }
-  if (!options.only.empty() && !some_are_loose) return {};
-  return CheckNoneHasGone(all, path, /*at_any_depth=*/options.only.empty(), sums.seals, options.skip);
+  return options.only.empty() ? CheckNoneHasGone(all, path, sums.seals, options.skip) : Status();
 }
 
 Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& options, Bystanders& bystanders,
@@ -594,7 +587,7 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
     SHEAF_TRY(input.one_save.AddTable(SourceOf(path, table, options.skip).files, sums.seals, options.skip,
                                       options.delta));
   }
-  SHEAF_TRY(CheckLostNothing(path, found, input, sums, options));
+  SHEAF_TRY(CheckLostNothing(path, found, sums, options));
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
   for (InputTable& table : input.tables) {

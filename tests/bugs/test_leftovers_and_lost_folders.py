@@ -248,6 +248,43 @@ def test_a_leftover_delta_is_refused_after_its_table_is_dropped_and_added(
     must_hold(job.end(how), "a leftover changed the new table")
 
 
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a checkpoint that was removed")
+def test_a_lone_file_whose_ids_are_lost_between_seals_is_refused(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    job.write("lone", 1, 7)
+    job.seal()
+    (tmp_path / "lone/ids.npy").unlink()
+    job.write_dense()
+    job.seal()
+    must_hold(job.send(Send(("lone/vectors.npy",)), "--table", "lone"), "the row of the ID 7 for the ID 0")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a seal keeps only a folder's last losses")
+def test_a_loss_that_is_skipped_hides_no_earlier_one(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    job.write("tables/twice", 1, 7)
+    (tmp_path / "tables/twice/other.bin").write_bytes(b"x")
+    job.date("tables/twice/other.bin")
+    job.seal()
+    for lost in "ids.npy", "other.bin":
+        (tmp_path / "tables/twice" / lost).unlink()
+        job.write_dense()
+        job.seal()
+    must_hold(job.send(Send(("tables",)), "--skip", "other.bin"), "the row of the ID 7 for the ID 0")
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals the predecessor's leftover")
+def test_a_new_models_queue_outlasts_a_change_of_its_predecessor(shared: Cluster, tmp_path: Path) -> None:
+    job = Job(shared, tmp_path)
+    for number in range(3):
+        job.write(f"{number}/t", number)
+        job.seal()
+    job.rebuild()
+    job.model, like = f"next{job.model}", job.model
+    assert not job.send(Send(("0",)), "--like", like)
+    must_hold(not job.send(Send(("1",), delta=True)), "a sound delta was refused")
+
+
 def test_a_parquet_deltas_old_table_is_refused(shared: Cluster, tmp_path: Path) -> None:
     tables = {name: write_part(tmp_path / name, 1) for name in ("fresh", "stale")}
     sheaf.publish_parquet(shared, tables)

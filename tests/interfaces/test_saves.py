@@ -440,7 +440,7 @@ add_unlisted_part(after_the_list=False)
 add_unlisted_part(after_the_list=True)
 
 
-@doubtful("--as-is", "--skip deleted.npy")
+@doubtful("--as-is")
 def a_deltas_lost_deletes_beside_new_weights(job: Job) -> Send:
     job.rebuild()
     job.write("delta/t", 1)
