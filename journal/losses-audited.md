@@ -58,6 +58,7 @@ A name in lower case is in `tests/bugs`.
 | Files that 0.1.0 spoilt everywhere | `SpoiltFilesTest.KnownGap…` | None is possible: [the deletes are on no disk](bugs/compaction-drops-needed-deletes.md) |
 | A left-out node undoes an unstamped restore | `test_a_node_that_was_left_out…` | Refuse what most witnesses lack |
 | A node follows a clone that its file names, and takes others along | `SpareWithACopysCatalog.KnownGap…` | None. Two attempts narrowed it. |
+| The witnesses' former machines outvote a spare | `Recovery.KnownGapTheOldMachines…` | [Believing the spare](bugs/clones-spare-wins-lost-etcd.md) lets a clone in |
 | Nodes follow a controller on a copy of etcd | `RecoveredCallerTest.KnownGap…` | None. Without notices, moved controllers strand the nodes. |
 | A delta lands on rows that went back with etcd | `test_a_delta_needs_its_base…` | Every cold start is a restore |
 | Witnesses that went back vouch | `RecoveryTest.KnownGapWitnessesThatWentBack…` | None |

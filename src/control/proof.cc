@@ -203,6 +203,19 @@ bool Proof::IsRival(const Catalog& offered) const {
          (!IsAhead(offered.stamp) && newest_->lineage.HasBranchBeyond(offered.lineage));
 }
 
+// Whether one of its witnesses has it on record, and reports to this leader from where it is listed. A copy's
+// witnesses report to the copy's leader.
+bool Proof::IsWitnessedHere(const Catalog& offered) const {
+  return std::ranges::any_of(offered.witnesses, [&](const WitnessId& witness) {
+    const auto listed = offered.members.find(witness.name);
+    if (listed == offered.members.end() || !term_.fleet.WasHeard(witness.name)) return false;
+    const Heartbeat& report = *term_.fleet.nodes().at(witness.name).report;
+    const WitnessState& record = report.witness.synced;
+    return record.disk == witness.disk && record.stored.ballot() >= offered.stamp.ballot() &&
+           report.node.info.address == listed->second.node.info.address;
+  });
+}
+
 // Disks that are said to have witnessed it report from other addresses, and know nothing of it. So those were
 // copies. One disk shows that of a recovery if it cannot have forgotten, and otherwise it takes most. held()
 // cannot tell, since the offer's ballot has made the leader start over.
@@ -222,6 +235,7 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
            listed->second.node.info.address == report.node.info.address;
   };
   if (!in_etcd_ || offered.stamp.cluster != newest_->stamp.cluster) return false;
+  if (IsOnlyTried() && IsWitnessedHere(offered)) return false;
   return (!offered.witnesses.empty() && HasMajority(offered, is_original)) ||
          (offered.lineage.HasBranchBeyond(newest_->lineage) &&
           std::ranges::any_of(offered.witnesses, has_stayed));
@@ -239,7 +253,7 @@ bool Proof::Disputes(const WitnessId& witness) const {
 }
 
 bool Proof::IsDisputed() const {
-  return IsOnlyTried() && !pending_ &&
+  return IsOnlyTried() && !pending_ && !IsWitnessedHere(*newest_) &&
          !NameWitnesses(*newest_, std::bind_front(&Proof::Disputes, this)).empty();
 }
 

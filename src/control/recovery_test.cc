@@ -263,6 +263,58 @@ TEST_F(SpareWithACopysCatalog, WitnessesThatHaveGoneOnAreRefusedAndKeepTheirCata
   for (const std::string& name : kSeated) EXPECT_EQ(nodes[name].known.stamp.published, 1);
 }
 
+// Whether the witness that stayed reports first.
+class OldMachines : public Recovery, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Order, OldMachines, testing::Bool());
+
+TEST_P(OldMachines, DoNotOutvoteAWitnessThatStayedWhileEtcdIsLost) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(5s);
+  const std::map<std::string, FakeNode> old = nodes;
+  const std::vector<std::string> moved = {"s0r0", "s0r1"};
+  for (const std::string& name : moved) {
+    nodes[name].description.info.address = name + ":2";
+    Restart(name);
+    Run(10s);
+  }
+  Elect();
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  LeaveOnly("none");
+  EraseEtcd();
+
+  for (const bool is_turn_of_old : {!GetParam(), GetParam()}) {
+    for (const std::string& name : is_turn_of_old ? moved : std::vector<std::string>{"s0r2"}) {
+      if (is_turn_of_old) nodes[name] = old.at(name);
+      Restart(name);
+    }
+    Run(5s);
+  }
+  EXPECT_EQ(GetStatus().version, 2);
+  EXPECT_THAT(GetStatus().recovery.other_histories, testing::IsEmpty());
+}
+
+// Open, since the spare looks like one that followed a clone: journal/histories-that-look-alike.md.
+TEST_F(Recovery, KnownGapTheOldMachinesOfAllWitnessesDoNotOutvoteASpareWhileEtcdIsLost) {
+  AddNode("spare");
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(5s);
+  const std::map<std::string, FakeNode> old = nodes;
+  for (const std::string& name : kSeated) {
+    nodes[name].description.info.address = name + ":2";
+    Restart(name);
+    Run(10s);
+  }
+  Elect();
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  Run(5s);
+  Restore(old);
+  Restart("spare");
+  Run(5s);
+  const bool is_current = GetStatus().version == 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current), "is_current");
+}
+
 class CopyOfASingleDisk : public Recovery, public testing::WithParamInterface<int> {};
 
 // With new machines of its own, most of its witnesses are nobody's copies.

@@ -346,6 +346,26 @@ TEST_P(RecoveryTest, KnownGapWitnessesThatWentBackMarkTheirAnswersWhileNoControl
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(world_->nodes[0]->health())), "MayBeStale");
 }
 
+// Open, since its loss may have been accepted meanwhile, as in the next:
+// journal/histories-that-look-alike.md.
+TEST_P(RecoveryTest, KnownGapPublishingOutlastsAFreezeOrAMoveBesideADeadWitness) {
+  Found({.shards = 1, .replicas = 3});
+  const Names seated = Seated(0);
+  Kill({seated[0]});
+  if (GetParam() % 2 == 0) {
+    Kill({seated[1]});
+    Node(seated[1]).set_address("elsewhere");
+    Start({seated[1]});
+  } else {
+    const Time wake_at = world_->simulator.now() + 8s;
+    for (const std::string& name : AllBut({seated[0]})) Node(name).life().paused_until = wake_at;
+    for (const auto& controller : world_->controllers) controller->life().paused_until = wake_at;
+  }
+  Wait();
+  const bool awaits_nobody = GetStatus().recovery.awaited.empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(awaits_nobody), "awaits_nobody");
+}
+
 TEST_P(RecoveryTest, WitnessesThatWereFrozenWithTheirLeaderAwaitTheOneThatWasNot) {
   Found({.shards = 1, .replicas = 3});
   const Names seated = Seated(0);
