@@ -12,4 +12,6 @@
 
 **Cost.** A copy of the condition, or else of the first operand, and a count over the branch's first result. A branch or loop that takes or returns no tensor on the CPU is refused beside other lookups.
 
-**Test.** `test_inductor_keeps_lookups_in_their_order`, which also passed on PyTorch 2.13. Dynamic shapes, gradients and saved programs were tried once.
+**What it broke.** A model tester found that its first form refused an empty batch, and could not compile an operand of uint64. `test_a_branch_may_have_empty_or_unsigned_tensors` has both.
+
+**Test.** `test_inductor_keeps_lookups_in_their_order`, which its first form also passed on PyTorch 2.13. Dynamic shapes, gradients and saved programs were tried once.

@@ -4,7 +4,6 @@ At a cut-over, versions would go back otherwise (journal/bugs/compiler-swaps-loo
 """
 
 import functools
-import itertools
 from typing import Any
 
 import torch
@@ -13,6 +12,8 @@ from torch.fx.experimental import proxy_tensor
 
 # What says where in the model a node is from.
 _ORIGINS = ("nn_module_stack", "stack_trace", "torch_fn", "partitioner_tag")
+# The types that `where` lacks.
+_SIGNED = {torch.uint16: torch.int16, torch.uint32: torch.int32, torch.uint64: torch.int64}
 
 
 def keep_lookups_in_order() -> None:
@@ -41,10 +42,13 @@ def _trace_lookup(mode: Any, operator: Any, types: Any, inputs: Any, named: Any)
 
 def _chain_subgraphs(graph: Any, root: Any) -> None:
     """A branch or a loop is a graph of its own, which shows that it has lookups only once it is traced."""
-    steps = [node for node in graph.nodes if _looks_up(node, root)]
-    for earlier, later in itertools.pairwise(steps):
-        if not (_is_lookup(earlier) and _is_lookup(later)):
+    earlier = None
+    for later in [node for node in graph.nodes if _looks_up(node, root)]:
+        if earlier is not None and not (_is_lookup(earlier) and _is_lookup(later)):
             _make_wait(later, earlier)
+        results = _on_cpu([later, *later.users])
+        if not results or not all(map(_is_empty, results)):  # An empty batch shows no version.
+            earlier = later
 
 
 def _is_lookup(node: Node) -> bool:
@@ -59,11 +63,19 @@ def _looks_up(node: Node, root: Any) -> bool:
     return any(_looks_up(step, module) for module in inner for step in module.graph.nodes)
 
 
+def _on_cpu(nodes: Any) -> list[Node]:
+    values = ((node, node.meta.get("val")) for node in nodes)
+    return [node for node, value in values if isinstance(value, torch.Tensor) and value.is_cpu]
+
+
+def _is_empty(node: Node) -> bool:
+    """As text, so that a size which is a symbol gains no guard."""
+    return str(node.meta["val"].numel()) == "0"
+
+
 def _first_with_data(nodes: Any) -> Node:
-    for node in nodes:
-        value = node.meta.get("val")
-        if isinstance(value, torch.Tensor) and value.is_cpu and str(value.numel()) != "0":
-            return node
+    if tensors := _on_cpu(nodes):
+        return min(tensors, key=_is_empty)
     raise RuntimeError(
         "sheaf: a branch or loop with a lookup must take and return a tensor on the CPU, or it cannot be "
         "kept in order with the model's other lookups"
@@ -84,5 +96,10 @@ def _make_wait(later: Node, earlier: Node) -> None:
         is_set = add(aten.ne.Scalar, result, 0, like=value != 0)
         count = add(aten.sum.default, is_set, like=value.new_empty((), dtype=torch.int64))
         never = add(aten.lt.Scalar, count, 0, like=value.new_empty((), dtype=torch.bool))
-        same = add(aten.where.self, never, never, needed, like=needed.meta["val"].clone())
+        same, given = needed, needed.meta["val"]
+        if signed := _SIGNED.get(given.dtype):
+            same = add(aten.view.dtype, same, signed, like=given.view(signed))
+        same = add(aten.where.self, never, never, same, like=same.meta["val"].clone())
+        if signed:
+            same = add(aten.view.dtype, same, given.dtype, like=same.meta["val"].view(given.dtype))
     later.replace_input_with(needed, same)

@@ -215,6 +215,25 @@ def test_inductor_keeps_lookups_in_their_order(
     torch.testing.assert_close(score, 2 * (DIM + 1000) * rows[1].sum(), rtol=1e-3, atol=0.5)
 
 
+@pytest.mark.parametrize(("count", "dtype"), [(0, torch.int64), (3, torch.uint64)])
+def test_a_branch_may_have_empty_or_unsigned_tensors(
+    cluster: Cluster, table: str, sparse: Embeddings, count: int, dtype: Any
+) -> None:
+    def look(ids: Tensor) -> Tensor:
+        return sparse(ids.long(), ids.long()).embeddings["clicked"] * 2
+
+    def score(ids: Tensor, is_set: Tensor) -> tuple[Tensor, ...]:
+        first = torch.cond(is_set, look, look, (ids,))
+        return first, torch.cond(len(ids) > 5, look, look, (ids,)), look(ids)
+
+    torch.compiler.reset()
+    publish(cluster, table)
+    ids = torch.ones(count, dtype=dtype)
+    expected = look(ids)
+    compiled = torch.compile(score, fullgraph=True, dynamic=True, backend="aot_eager")
+    assert_same(compiled(ids, torch.tensor(True)), (expected,) * 3)
+
+
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="PyTorch takes a lookup for a pure function")
 @pytest.mark.parametrize("compiled", [False, True])
 def test_a_backward_pass_that_recomputes_has_its_forward_passes_rows(
