@@ -18,6 +18,12 @@ Status CheckBatch(const DraftRecord& draft, const RecordBatch& batch) {
   return {};
 }
 
+Status CheckCatalogRoom(uint64_t bytes) {
+  const Status fits = CheckMemoryRoom(/*bytes=*/0, bytes);
+  if (fits.ok()) return {};
+  return Status(Code::kNoSpace, fits.message()).Within("the catalog needs room, by its versions and tables");
+}
+
 }  // namespace
 
 Status DraftInlet::CheckRoom(const DraftKey& key, uint64_t taken_bytes) {
@@ -26,18 +32,19 @@ Status DraftInlet::CheckRoom(const DraftKey& key, uint64_t taken_bytes) {
   if (usage.memory_bytes + usage.reserved_bytes + room.others_bytes <= room.limit_bytes) return {};
   // Only a reservation makes the store give up what it can spare.
   const DraftKey trial{Uid(), key.shard};
-  refusal = store.BeginDraft(trial, room.others_bytes)
-                .Within("the other models need room for their next publishes");
-  store.CloseDraft(refusal.ok() ? trial : key);
+  Status fits = store.BeginDraft(trial, room.others_bytes);
+  if (fits.ok()) {
+    fits = CheckCatalogRoom(spare_bytes);
+    store.CloseDraft(trial);
+  }
+  refusal = fits.Within("the other models need room for their next publishes");
+  if (!refusal.ok()) store.CloseDraft(key);
   return refusal;
 }
 
-Status DraftInlet::CheckSpare(const DraftKey& key, uint64_t bytes) {
-  const Status fits = CheckMemoryRoom(/*bytes=*/0, bytes);
-  if (fits.ok()) return {};
-  refusal =
-      Status(Code::kNoSpace, fits.message()).Within("the catalog needs room, by its versions and tables");
-  store.CloseDraft(key);
+Status DraftInlet::CheckSpare(const DraftKey& key) {
+  refusal = CheckCatalogRoom(spare_bytes);
+  if (!refusal.ok()) store.CloseDraft(key);
   return refusal;
 }
 

@@ -18,13 +18,13 @@ namespace sheaf {
 
 // What may be written to one shard of one draft.
 struct DraftInlet {
-  DraftInlet(ShardStore& target, DraftRecord record, RoomTerms terms)
-      : store(target), draft(std::move(record)), room(terms) {}
+  DraftInlet(ShardStore& target, DraftRecord record, RoomTerms terms, uint64_t for_catalogs)
+      : store(target), draft(std::move(record)), room(terms), spare_bytes(for_catalogs) {}
 
   // Counts memory that the draft has taken, and closes the draft if that breaks its terms. For Lane::kStore.
   Status CheckRoom(const DraftKey& key, uint64_t taken_bytes);
-  // Likewise, unless the container has this much free for the catalog.
-  Status CheckSpare(const DraftKey& key, uint64_t bytes);
+  // Likewise, unless the container has `spare_bytes` free.
+  Status CheckSpare(const DraftKey& key);
 
   // Checks the rows against the draft and appends them. For Lane::kStore.
   Status Write(const WriteRows& message);
@@ -32,6 +32,7 @@ struct DraftInlet {
   ShardStore& store;
   const DraftRecord draft;
   const RoomTerms room;
+  const uint64_t spare_bytes;  // for the catalog
   uint64_t written_bytes = 0;  // for Lane::kStore
   Status refusal;              // likewise
   std::atomic<uint64_t> received_rows = 0;

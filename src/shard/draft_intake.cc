@@ -113,19 +113,24 @@ void DraftIntake::Reconcile() {
 void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const DraftKey key{draft.id, shard};
   const StoreUsage usage = store_.usage();
-  const RoomTerms terms = room_.TermsFor(catalogs_.known(), draft, shard, context_.options.RowLimitBytes(),
-                                         usage.memory_bytes + usage.reserved_bytes);
-  const auto inlet = std::make_shared<DraftInlet>(store_, draft, terms);
+  const uint64_t used_bytes = usage.memory_bytes + usage.reserved_bytes;
+  const uint64_t spare_bytes = RoomForCatalogs(catalogs_.known(), draft);
+  // The container may run out before the limit does, and the models' rooms must fit that too.
+  const uint64_t free_bytes = MemoryRoom();
+  const uint64_t most_bytes =
+      std::max<uint64_t>(used_bytes + (free_bytes - std::min(free_bytes, spare_bytes)), 1);
+  const RoomTerms terms = room_.TermsFor(catalogs_.known(), draft, shard,
+                                         std::min(context_.options.RowLimitBytes(), most_bytes), used_bytes);
+  const auto inlet = std::make_shared<DraftInlet>(store_, draft, terms, spare_bytes);
   drafts_[key] = {.inlet = inlet};
   const CopyKey base = LikelyBase(catalogs_.known(), store_, draft.model, shard);
   context_.host.Compute(
       Lane::kStore,
-      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base),
-       spare_bytes = RoomForCatalogs(catalogs_.known(), draft)]() -> Status {
+      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base)]() -> Status {
         inlets.Open(key, inlet);
         SHEAF_TRY(inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables));
         SHEAF_TRY(inlet->CheckRoom(key, expectation.memory_bytes));
-        return inlet->CheckSpare(key, spare_bytes);
+        return inlet->CheckSpare(key);
       },
       // A retired copy is deleted only after the catalog that retires it has been stored.
       [this, key, may_free_more = catalogs_.writing()](const Status& status) {
