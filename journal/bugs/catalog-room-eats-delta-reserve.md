@@ -1,6 +1,6 @@
 # The room for catalogs took the room for other models' deltas
 
-**Found by** a model tester of [that room](rollbacks-beside-large-catalog-kill-nodes.md), which caused it. On nodes of 256 MiB, a model with 1,000 tiny tables added rows until it was refused. Another model's delta of 4% was then refused too.
+**Found by** a model tester of [that room](rollbacks-beside-large-catalog-kill-nodes.md), which caused it. On nodes of 256 MiB, a model with 1,500 tiny tables added rows until it was refused. Another model's delta of 4% was then refused too.
 
 **Cause.** The models' rooms were kept below `memory_limit_bytes`. The room for catalogs is kept below the container's limit, which ran out first.
 

@@ -4,8 +4,10 @@
 
 **Cause.** We built each version beside the relative that had most of its layers. The current version has all of them, so each older one got its own copy of every row that later deltas had replaced.
 
-**Fix.** A loaded ancestor comes before a descendant. Only the oldest is built beside the current version.
+**Fix.** A version is built on the relative from which the fewest bytes of layers part it.
 
-**Cost.** The deltas' rows are then in memory twice, until those versions retire or the node restarts. Before either fix, the whole table was.
+**What failed.** We first preferred any ancestor to a descendant. The tester then brought a version back between an old pin and its own successor, and it took 314 MiB in place of 238.
 
-**Test.** `Footprint.OlderVersionsThatComeBackShareTheirRowsWithEachOther`.
+**Cost.** Some of the deltas' rows are then in memory twice, until those versions retire or the node restarts. Before either fix, the whole table was.
+
+**Tests.** `Footprint.OlderVersionsThatComeBack…` and `AVersionThatComesBack…`.

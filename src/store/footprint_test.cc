@@ -46,6 +46,18 @@ TEST(Footprint, OlderVersionsThatComeBackShareTheirRowsWithEachOther) {
   EXPECT_LT(node.store->usage().memory_bytes, before * 3 / 2);
 }
 
+TEST(Footprint, AVersionThatComesBackSharesTheRowsOfANearDescendantAndNotOfADistantAncestor) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+  ASSERT_OK(node.Publish(2, 1, {{"t", Fill(kPatch, 2, kRows / 2, kRowBytes)}}));
+  ASSERT_OK(node.Publish(3, 2, {{"t", Fill(kPatch, 3, kRows / 100, kRowBytes)}}));
+  const uint64_t before = node.store->usage().memory_bytes;
+  node.store->Unload(Key(2));
+  EXPECT_THAT(node.store->Reload(std::array{Key(2)}), testing::SizeIs(1));
+  EXPECT_TRUE(node.ServesAll());
+  EXPECT_LT(node.store->usage().memory_bytes, before * 11 / 10);
+}
+
 // Slots and indexes come from elsewhere.
 size_t BytesFromMalloc() { return mallinfo2().uordblks + mallinfo2().hblkhd; }
 

@@ -103,18 +103,18 @@ class TableLoader {
     struct Relative {
       const Snapshot* snapshot = nullptr;
       size_t common_layers = 0;
+      uint64_t distance = UINT64_MAX;  // The bytes of the layers that only one of the two has.
     };
     Relative parent;
     Relative other_kin;
     for (const auto& [other, snapshot] : loaded_) {
       const size_t common = snapshot->row_bytes() == row_bytes ? CommonLayers(chain, other) : 0;
+      const uint64_t distance =
+          BytesOf(std::span(chain).subspan(common)) + BytesOf(std::span(other).subspan(common));
       Relative& nearest = common == other.size() ? parent : other_kin;
-      if (common > nearest.common_layers) nearest = {snapshot.get(), common};
+      if (common > 0 && distance <= nearest.distance) nearest = {snapshot.get(), common, distance};
     }
-    // Versions that were all built beside one descendant would each have their own of the rows that it
-    // replaced.
-    const bool prefers_parent = parent.snapshot != nullptr && other_kin.common_layers == chain.size();
-    if (other_kin.common_layers > parent.common_layers && !prefers_parent) {
+    if (other_kin.distance < parent.distance) {
       Result<Snapshot::Handle> built = builder_.BuildBeside(*other_kin.snapshot, chain);
       if (built.status().code() != Code::kCorrupt) return built;  // That may be the relative's fault.
     }
