@@ -4,7 +4,7 @@
 
 **Cause.** The models' rooms were kept below `memory_limit_bytes`. The room for catalogs is kept below the container's limit, which ran out first.
 
-**Fix.** The models' rooms are reckoned against whichever is less, and a draft must leave both. The tester's script then passes.
+**Fix.** The models' rooms are reckoned against whichever is less, and a draft must leave both. With 2,000 tables the delta was still 3 MiB short, so the draft also leaves an eighth more, for its own version.
 
 **Cost.** Beside other models, a publish is refused sooner if the container is nearly full.
 

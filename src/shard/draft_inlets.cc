@@ -34,7 +34,7 @@ Status DraftInlet::CheckRoom(const DraftKey& key, uint64_t taken_bytes) {
   const DraftKey trial{Uid(), key.shard};
   Status fits = store.BeginDraft(trial, room.others_bytes);
   if (fits.ok()) {
-    fits = CheckCatalogRoom(spare_bytes);
+    fits = CheckCatalogRoom(SpareAfter(spare_bytes));
     store.CloseDraft(trial);
   }
   refusal = fits.Within("the other models need room for their next publishes");

@@ -21,6 +21,9 @@ struct DraftInlet {
   DraftInlet(ShardStore& target, DraftRecord record, RoomTerms terms, uint64_t for_catalogs)
       : store(target), draft(std::move(record)), room(terms), spare_bytes(for_catalogs) {}
 
+  // What the catalog will need once it has the draft's version too.
+  static uint64_t SpareAfter(uint64_t spare_bytes) { return spare_bytes + spare_bytes / 8; }
+
   // Counts memory that the draft has taken, and closes the draft if that breaks its terms. For Lane::kStore.
   Status CheckRoom(const DraftKey& key, uint64_t taken_bytes);
   // Likewise, unless the container has `spare_bytes` free.

@@ -117,8 +117,8 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const uint64_t spare_bytes = RoomForCatalogs(catalogs_.known(), draft);
   // The container may run out before the limit does, and the models' rooms must fit that too.
   const uint64_t free_bytes = MemoryRoom();
-  const uint64_t most_bytes =
-      std::max<uint64_t>(used_bytes + (free_bytes - std::min(free_bytes, spare_bytes)), 1);
+  const uint64_t most_bytes = std::max<uint64_t>(
+      used_bytes + (free_bytes - std::min(free_bytes, DraftInlet::SpareAfter(spare_bytes))), 1);
   const RoomTerms terms = room_.TermsFor(catalogs_.known(), draft, shard,
                                          std::min(context_.options.RowLimitBytes(), most_bytes), used_bytes);
   const auto inlet = std::make_shared<DraftInlet>(store_, draft, terms, spare_bytes);
