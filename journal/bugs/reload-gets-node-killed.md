@@ -15,7 +15,7 @@ one model was served throughout, and both were once the container had grown.
 | Keep a set-aside copy's memory from publishes | Not built. Its replacement needs that room, and the copy goes only when that is whole. |
 | Limit only the reloads of a running node | Not built. The next start would be killed. |
 
-**Cost.** The ledger keeps a 32nd of the container from a load. One that was shrunk to within that of a node's rows now leaves a copy unloaded, where it might just have fitted. So could [a limit that is nearly as high](full-node-cannot-reload-its-rows.md).
+**Cost.** The ledger keeps a sixteenth of the container free. One that was shrunk to within that of a node's rows now leaves a copy unloaded, where it might just have fitted. So could [a limit that is nearly as high](full-node-cannot-reload-its-rows.md).
 The copy is counted as damage, and the log names the shortage.
 
 **Test.** `Footprint.ACopyThatWouldPassTheContainersLimitStaysOnDiskUntilThereIsRoom`.

@@ -119,7 +119,7 @@ TEST(Footprint, AFullNodeLoadsTheIdsOfItsDeltasWithinItsContainer) {
   Node node({.memory_limit_bytes = PageHeap::kDefaultLimit});
   Node source;
   ASSERT_OK(source.Publish(1, 0, {{"t", Fill(kReplace, 1, 10, 104)}}));
-  ASSERT_OK(source.Publish(2, 1, {{"t", Fill(kPatch, 2, 163'000, 104)}}));
+  ASSERT_OK(source.Publish(2, 1, {{"t", Fill(kPatch, 2, 158'000, 104)}}));
   for (const uint64_t number : {1, 2}) ASSERT_OK(Fetch(source, node, number, number - 1, 20'000));
   node.Drop(1);
   source.store.reset();

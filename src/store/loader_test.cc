@@ -58,15 +58,20 @@ TEST(Loader, TriesAgainAloneIfItsThreadsLeftNoRoom) {
   EXPECT_THAT(node.store->Reload(std::array{Key(1)}), testing::SizeIs(1));
 }
 
-TEST(Loader, AFullNodeLoadsThoughThatTakesALittleOfTheMargin) {
+TEST(Loader, AFullNodeLoadsThoughThatTakesALittleMoreButNotIntoTheMargin) {
   const TestMemoryLimit container(32, /*used_mebibytes=*/11);
   Node node({.memory_limit_bytes = 32 << 20});
-  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  const Changes changes = {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}};
+  EXPECT_EQ(node.Publish(1, 0, changes).code(), Code::kNoSpace);
+  TestMemoryLimit::Set(32, 9);
+  ASSERT_OK(node.Publish(2, 0, changes));
+  node.store.reset();
+  TestMemoryLimit::Set(32, 11);
+  EXPECT_THAT(node.Restart().findings, testing::IsEmpty());
+  EXPECT_TRUE(Matches(node.store->Find(Key(2)), node.models.at(2)));
   node.store.reset();
   TestMemoryLimit::Set(32, 12);
-  EXPECT_THAT(node.Restart().findings, testing::IsEmpty());
-  EXPECT_TRUE(node.ServesAll());
-  EXPECT_EQ(node.Publish(2, 1, {{"t", Delta(2)}}).code(), Code::kNoSpace);
+  EXPECT_THAT(node.Restart().lost, testing::ElementsAre(Key(2)));
 }
 
 TEST(Loader, NoLimitLetsRowsTakeTheRoomThatLoadingThemNeeds) {

@@ -20,6 +20,8 @@ constexpr std::align_val_t kAlignment{kCacheLineBytes};
 // Gaps are tolerated up to two huge pages and this part of the memory in use.
 constexpr uint64_t kUsedPerGapByte = 8;
 constexpr uint64_t kUsedPerScratchByte = 16;
+// For a load's reads, where the container runs out before the limit does.
+constexpr MemoryPart kLeftForLoading{.most_bytes = size_t{4} << 20, .one_in = 24};
 constexpr uint64_t kLeastScratchBytes = uint64_t{1} << 20;
 
 std::byte* Down(std::byte* address, size_t unit = kHugePageBytes) {
@@ -145,7 +147,7 @@ Status PageHeap::AdmitLocked(uint64_t bytes) const {
                  " more are needed, with ", used_bytes_, " in use, ", reserved_bytes_,
                  " reserved and a memory_limit_bytes of ", limit);
   }
-  const Status fits = is_loading ? CheckRoomToReturn(bytes) : CheckMemoryRoom(bytes);
+  const Status fits = CheckMemoryRoom(bytes, is_loading ? 0 : kLeftForLoading.bytes());
   return fits.ok() ? fits : Status(Code::kNoSpace, fits.message());
 }
 
