@@ -36,4 +36,4 @@ No node was killed. The last two admit less because of [the room for catalogs](r
 
 **Left.** A node that an earlier release filled beyond these bounds may not load. Nothing proves that every history fits. The branch points of current versions keep their dead rows as free slots, if those versions load, and an unrelated older version loads after them.
 
-**Tests.** `Loader.UsesNoThreads…`, `TriesAgainAlone…`, `AFullNodeLoads…`, `NoLimitLetsRows…` and `ACopyThatComesBack…`, and `Footprint.AFullNodeLoadsTheIds…`.
+**Tests.** `Loader.UsesNoThreads…`, `TriesAgainAlone…`, `AFullNodeLoads…`, `NoLimitLetsRows…` and `ACopyThatComesBack…`, and `Footprint.AFullNodeLoadsTheIds…`. `KnownGapRowsThatAnEarlierRelease…` is expected to fail.

@@ -1,10 +1,12 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <atomic>
 #include <thread>
 
 #include "base/test_memory_limit.h"
+#include "store/page_heap.h"
 #include "store/test_util.h"
 
 namespace sheaf::store_test {
@@ -72,6 +74,16 @@ TEST(Loader, AFullNodeLoadsThoughThatTakesALittleMoreButNotIntoTheMargin) {
   node.store.reset();
   TestMemoryLimit::Set(32, 12);
   EXPECT_THAT(node.Restart().lost, testing::ElementsAre(Key(2)));
+}
+
+// Open, so this is expected to fail: journal/bugs/full-node-cannot-reload-its-rows.md.
+TEST(Loader, KnownGapRowsThatAnEarlierReleaseAdmittedLoadIfTheContainerHoldsThem) {
+  Node node({.memory_limit_bytes = PageHeap::kDefaultLimit});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  node.store.reset();
+  const TestMemoryLimit container(32, /*used_mebibytes=*/12);
+  const size_t lost = node.Restart().lost.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0U), "lost");
 }
 
 TEST(Loader, NoLimitLetsRowsTakeTheRoomThatLoadingThemNeeds) {
