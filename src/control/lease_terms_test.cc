@@ -158,7 +158,7 @@ TEST_F(LeaseTermsTest, AWitnessThatRestartsElsewhereGivesNoProofBesideASilentOne
 
 class CopyOfAWitnessTest : public LeaseTermsTest, public testing::WithParamInterface<bool> {};
 
-INSTANTIATE_TEST_SUITE_P(Election, CopyOfAWitnessTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Variant, CopyOfAWitnessTest, testing::Bool());
 
 TEST_P(CopyOfAWitnessTest, NorBesideOneThatHasOnlyJustFallenSilent) {
   nodes["s0r2"].running = false;
@@ -197,6 +197,29 @@ TEST_F(LeaseTermsTest, KnownGapNorDoCopiesOfAllTheSilentOnes) {
     nodes[name].description.info.address = Cat(name, ":2");
     Restart(name);
   }
+  Run(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes["s0r0"].last_reply.vouches), "vouches");
+}
+
+TEST_P(CopyOfAWitnessTest, NorOneThatKeepsItsAddressOnAnotherMachine) {
+  nodes["s0r2"].running = false;
+  Run(10s);
+  nodes["s0r1"].running = false;
+  Run(GetParam() ? 10s : 0s);
+  nodes["s0r2"].description.machine = "another";
+  Restart("s0r2");
+  Run(10s);
+  EXPECT_FALSE(nodes["s0r0"].last_reply.vouches);
+  Restart("s0r1");
+  Run(2s);
+  EXPECT_TRUE(Publish(Replace("two")).ok());
+}
+
+// Open, since it looks like a restart: journal/bugs/copy-of-witness-keeps-its-name.md.
+TEST_F(LeaseTermsTest, KnownGapNorDoesOneThatKeepsItsAddressAndItsMachinesName) {
+  nodes["s0r1"].running = nodes["s0r2"].running = false;
+  Run(10s);
+  Restart("s0r2");
   Run(10s);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(nodes["s0r0"].last_reply.vouches), "vouches");
 }

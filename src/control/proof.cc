@@ -12,6 +12,7 @@
 #include "control/repair_note.h"
 #include "control/restore.h"
 #include "protocol/catalog_changes.h"
+#include "protocol/node_place.h"
 
 namespace sheaf {
 namespace {
@@ -79,12 +80,12 @@ bool IsMissedAsWitness(const Term& term, const std::string& name) {
   return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
 }
 
-// A witness that has restarted at another address may have a copy of the disk, while the original makes a
+// A witness that has restarted in another place may have a copy of the disk, while the original makes a
 // majority with the silent ones. So it stands for the original only once a save has been stored without it.
 bool MayBeCopy(const Heartbeat& report, const Catalog& saved) {
   const auto listed = saved.members.find(report.node.info.name);
   return report.catching_up && listed != saved.members.end() &&
-         listed->second.node.info.address != report.node.info.address;
+         PlaceOf(listed->second.node) != PlaceOf(report.node);
 }
 
 // That calls for an election, which is a cold start.

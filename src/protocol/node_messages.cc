@@ -35,8 +35,11 @@ bool IsListedHere(const Catalog& known, const NodeInfo& node) {
          listed->second.node.info.address == node.address;
 }
 
-bool EndsCatchingUp(const Catalog& known, const NodeInfo& node) {
-  return !known.stamp.cluster.empty() && (!known.members.contains(node.name) || IsListedHere(known, node));
+bool EndsCatchingUp(const Catalog& known, const NodeDescription& node) {
+  const auto listed = known.members.find(node.info.name);
+  if (listed == known.members.end()) return !known.stamp.cluster.empty();
+  return !known.stamp.cluster.empty() && IsListedHere(known, node.info) &&
+         listed->second.node.machine == node.machine;
 }
 
 bool IsDiskFailure(const Status& status) {

@@ -206,7 +206,7 @@ bool HasUnstoredSeat(const Catalog& known, const Catalog& stored, std::string_vi
 // As in Heartbeat.
 bool IsListedHere(const Catalog& known, const NodeInfo& node);
 // Whether a node that has taken this catalog from a proven leader is no longer catching up.
-bool EndsCatchingUp(const Catalog& known, const NodeInfo& node);
+bool EndsCatchingUp(const Catalog& known, const NodeDescription& node);
 
 // The addresses of both lists, in order, each once.
 std::vector<std::string> WithoutRepeats(const std::vector<std::string>& first,

@@ -214,7 +214,7 @@ bool ControllerLink::Obey(const HeartbeatReply& reply, Time given_at) {
     leased_at_ = std::max(leased_at_, std::optional(given_at));
     refused_by_heir_ = false;
     const bool took_save = stored || (!reply.to_witness_patch && reply.to_witness.empty());
-    if (took_save && EndsCatchingUp(catalogs_.known(), context_.options.self.info)) catching_up_ = false;
+    if (took_save && EndsCatchingUp(catalogs_.known(), context_.options.self)) catching_up_ = false;
   }
   return held || adopted || promised || stored;
 }

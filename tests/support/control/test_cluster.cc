@@ -284,7 +284,7 @@ void TestCluster::Obey(FakeNode& node, const HeartbeatReply& reply) {
       node.known = *offered;
     }
   }
-  if (reply.vouches && EndsCatchingUp(node.known, node.description.info)) node.catching_up = false;
+  if (reply.vouches && EndsCatchingUp(node.known, node.description)) node.catching_up = false;
   if (!node.syncs_witness) return;
   if (reply.promise) node.witness.Promise(*reply.promise);
   if (const Result<Catalog> offered = ReadCatalog(reply.to_witness.span());
