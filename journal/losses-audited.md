@@ -49,7 +49,7 @@ A model went through the losses and wrong answers that were listed at `cb1553f8`
 
 ## Still open, on histories
 
-These are the README's losses and wrong answers that concern copies, restores, clones, witnesses and numbers. Each has a [harmless twin](histories-that-look-alike.md#what-is-left), but for the first two and the last two. One has a narrowing left to try: [the original of a witness's snapshot could abstain](bugs/copy-of-witness-keeps-its-name.md).
+These are the README's losses and wrong answers that concern copies, restores, clones, witnesses and numbers. Each has a [harmless twin](histories-that-look-alike.md#what-is-left), but for the first two and the last two. We know of no fix that is left to try.
 A name in lower case is in `tests/bugs`.
 
 | Known issue | Expected failure | Attempt that failed |

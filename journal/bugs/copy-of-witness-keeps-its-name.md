@@ -12,4 +12,5 @@ A publish returned, and the originals gave the older version unmarked.
 **Tests.** `CopyOfAWitnessTest.NorOneThatKeepsItsAddressOnAnotherMachine`, at once and 10 s after the second cut.
 
 **Left.** A snapshot that keeps its `machine` too looks like a restart, which `LeaseTermsTest.KnownGapNorDoesOneThatKeepsItsAddress…` shows.
-And by reading, an original that learns of such a move does not abstain, as one at another address does, so it can vote again after a later cut. Abstaining was not tried. It would mark the answers of rescheduled pods while no controller runs.
+
+**What it broke.** [A rescheduled witness was ready too soon](rescheduled-witness-is-ready-too-soon.md). That fix also makes the original abstain, once it learns of such a move.

@@ -183,7 +183,7 @@ bool Gossip::Abstains() const {
 bool Gossip::IsListedElsewhere() const {
   const auto listed = catalogs_.known().members.find(context_.name());
   return listed != catalogs_.known().members.end() &&
-         listed->second.node.info.address != context_.options.self.info.address;
+         PlaceOf(listed->second.node) != PlaceOf(context_.options.self);
 }
 
 // The loss of a node that has been frozen may have been accepted meanwhile, as if it had stopped.

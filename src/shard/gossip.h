@@ -40,7 +40,7 @@ class Gossip {
   // Answers kCompareCatalogs.
   CatalogNews OnAsked(CatalogNews news);
 
-  // Whether the catalog has this node at another address.
+  // Whether the catalog has this node at another address, or on another machine.
   bool IsListedElsewhere() const;
 
   // As in ControllerLink.

@@ -496,7 +496,7 @@ Status NodeAgent::CheckReturned() const {
   }
   if (context_.host.Now() < found_by_readers_at_)
     return Error(Code::kUnavailable,
-                 "a controller has yet to record its new address, or readers to hear of it");
+                 "a controller has yet to record its new address or machine, or readers to hear of it");
   const auto is_former_disk = [&](const WitnessId& id) {
     return id.name == context_.name() && id.disk != witness_.report().synced.disk;
   };

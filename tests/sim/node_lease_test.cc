@@ -141,6 +141,15 @@ TEST_F(NodeLeaseTest, OneThatIsListedElsewhereHasNoVoteOfItsOwn) {
   EXPECT_EQ(CountUnmarked(), 0);
 }
 
+TEST_F(NodeLeaseTest, NorHasOneThatIsListedAtItsAddressOnAnotherMachine) {
+  catalog().members.at("a").node.machine = "another";
+  ++catalog().stamp.revision.sequence;
+  Lead();
+  nodes_[2]->Kill(/*power_cut=*/false);
+  LoseLeader();
+  EXPECT_EQ(CountUnmarked(), 0);
+}
+
 TEST_F(NodeLeaseTest, AWitnesssWordIsAsOldAsTheQuestion) {
   const Result<Bytes> word = Call(1, kCompareCatalogs, Encode(CatalogNews{catalog().stamp}));
   for (const size_t node : {1, 2}) nodes_[node]->Kill(/*power_cut=*/false);

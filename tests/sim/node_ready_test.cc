@@ -326,5 +326,16 @@ TEST_F(NodeReadyTest, ANodeWaitsUntilItsAddressIsRecordedAndReached) {
   EXPECT_TRUE(BecomesReady(0));
 }
 
+TEST_F(NodeReadyTest, ANodeWaitsUntilItsMachineIsRecorded) {
+  StartNodes();
+  std::string& listed = control_.catalog.members["a"].node.machine;
+  const std::string machine = std::exchange(listed, "former");
+  Publish(ChangeKind::kReplace, CountingRows(10, 0));
+  EXPECT_FALSE(BecomesReady(0));
+  listed = machine;
+  TellAll();
+  EXPECT_TRUE(BecomesReady(0));
+}
+
 }  // namespace
 }  // namespace sheaf::sim
