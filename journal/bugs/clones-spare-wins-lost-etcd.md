@@ -7,7 +7,7 @@
 **Fix.** Each node says whether its own catalog lists it where it is. A witness that is, and that never knew the leader whose catalog has its disk elsewhere, disputes that catalog.
 The leader then hands it to nobody. Once most dispute it, the leader drops it, and the spare is another history.
 
-The twin needs most witnesses to have gone back to old disks at their old addresses. That is a restore with no stamp, and the spare keeps its copies. A leader with a backup of etcd already decided so. A tester then showed that [a witness that stayed](old-machines-outvote-witness-that-stayed.md) tells the two apart.
+The twin needs most witnesses to have gone back to old disks at their old addresses. That is a restore with no stamp, and the spare keeps its copies. A leader with a backup of etcd already decided so. [Believing a witness that stayed](old-machines-outvote-witness-that-stayed.md) was tried, and undone.
 
 | Option | Why not |
 |---|---|

@@ -5,10 +5,12 @@ The cluster went on from the older version, and kept the newer as another histor
 
 **Cause.** Most witnesses' disks were where the newer catalog did not have them, and knew nothing of it, which is how a leader knows a clone. That was so before if the former machines reported first. Our fix made it so in either order.
 
-**Fix.** With etcd lost, a catalog is no clone's if one of its own witnesses has it on record, and reports from where it is listed. A node that only follows a clone has no such record.
+**Attempt.** With etcd lost, a catalog was no clone's if one of its own witnesses had it on record, and reported from where it was listed. That passed the tester's case in five orders.
+It [let a clone's witness replace the live rows](clones-witness-wins-lost-etcd.md), so it was undone, and is `experiments/histories/witness-that-stayed.patch`.
 
-**Cost.** A live node that a clone's leader has used as a witness is believed too.
+**Open.** The newer version stays on its disk, and `status` names it. `cb1553f8` went on from it if its node reported first, so our fix against clones made this case worse.
 
-**Left.** If only other nodes know the version, or etcd is a backup from before the move, it [looks like a clone](../histories-that-look-alike.md#what-is-left). `Recovery.KnownGapTheOldMachines…` shows the first.
+**Not tried.** The former machines' own catalogs list the witness that stayed at the same address, and would not list a clone's there. A heartbeat does not carry that listing.
+If only other nodes know the version, or etcd is a backup from before the move, it [looks like a clone](../histories-that-look-alike.md#what-is-left) even so.
 
-**Test.** `OldMachines.DoNotOutvoteAWitnessThatStayedWhileEtcdIsLost`, in both orders.
+**Tests.** `OldMachines.KnownGap…`, in both orders, and `Recovery.KnownGapTheOldMachines…`.

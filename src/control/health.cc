@@ -407,7 +407,8 @@ Result<StopVerdict> JudgeStop(const Term& term, const CheckStop& request, const 
   }
   // Two witnesses could never spare one, and then only publishes wait.
   const auto stays = [&](const WitnessId& witness) {
-    return !stops(witness.name) && !reserved.contains(witness.name) && IsLiveWitness(term, catalog, witness);
+    return !stops(witness.name) && !reserved.contains(witness.name) &&
+           IsOriginalWitness(term, catalog, witness);
   };
   const std::vector<std::string> stopping =
       NameWitnesses(catalog, [&](const WitnessId& witness) { return stops(witness.name); });

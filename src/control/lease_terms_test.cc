@@ -156,6 +156,17 @@ TEST_F(LeaseTermsTest, AWitnessThatRestartsElsewhereGivesNoProofBesideASilentOne
   EXPECT_TRUE(Publish(Replace("two")).ok());
 }
 
+TEST_F(LeaseTermsTest, NoOtherWitnessIsSafeToStopUntilThatMoveIsRecorded) {
+  const auto is_safe = [&] { return Call<StopVerdict>(kCheckStop, CheckStop{{"s0r1"}})->safe; };
+  nodes["s0r2"].description.machine = "another";
+  Restart("s0r2");
+  Run(1s);
+  ASSERT_NE(Saved().members.at("s0r2").node.machine, "another");
+  EXPECT_FALSE(is_safe());
+  Run(10s);
+  EXPECT_TRUE(is_safe());
+}
+
 class CopyOfAWitnessTest : public LeaseTermsTest, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(Variant, CopyOfAWitnessTest, testing::Bool());

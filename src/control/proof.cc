@@ -12,7 +12,6 @@
 #include "control/repair_note.h"
 #include "control/restore.h"
 #include "protocol/catalog_changes.h"
-#include "protocol/node_place.h"
 
 namespace sheaf {
 namespace {
@@ -80,20 +79,10 @@ bool IsMissedAsWitness(const Term& term, const std::string& name) {
   return Lists(NameWitnesses(*term.saved, is_wiped), name) && HasMajority(*term.saved, std::not_fn(is_wiped));
 }
 
-// A witness that has restarted in another place may have a copy of the disk, while the original makes a
-// majority with the silent ones. So it stands for the original only once a save has been stored without it.
-bool MayBeCopy(const Heartbeat& report, const Catalog& saved) {
-  const auto listed = saved.members.find(report.node.info.name);
-  return report.catching_up && listed != saved.members.end() &&
-         PlaceOf(listed->second.node) != PlaceOf(report.node);
-}
-
 // That calls for an election, which is a cold start.
 bool RestsOnMovedWitness(const Term& term) {
   const auto is_live = [&](const WitnessId& witness) { return IsLiveWitness(term, *term.saved, witness); };
-  const auto is_original = [&](const WitnessId& witness) {
-    return is_live(witness) && !MayBeCopy(*term.fleet.LiveReport(witness.name), *term.saved);
-  };
+  const auto is_original = [&](const WitnessId& id) { return IsOriginalWitness(term, *term.saved, id); };
   return HasMajority(*term.saved, is_live) && !HasMajority(*term.saved, is_original);
 }
 
@@ -204,19 +193,6 @@ bool Proof::IsRival(const Catalog& offered) const {
          (!IsAhead(offered.stamp) && newest_->lineage.HasBranchBeyond(offered.lineage));
 }
 
-// Whether one of its witnesses has it on record, and reports to this leader from where it is listed. A copy's
-// witnesses report to the copy's leader.
-bool Proof::IsWitnessedHere(const Catalog& offered) const {
-  return std::ranges::any_of(offered.witnesses, [&](const WitnessId& witness) {
-    const auto listed = offered.members.find(witness.name);
-    if (listed == offered.members.end() || !term_.fleet.WasHeard(witness.name)) return false;
-    const Heartbeat& report = *term_.fleet.nodes().at(witness.name).report;
-    const WitnessState& record = report.witness.synced;
-    return record.disk == witness.disk && record.stored.ballot() >= offered.stamp.ballot() &&
-           report.node.info.address == listed->second.node.info.address;
-  });
-}
-
 // Disks that are said to have witnessed it report from other addresses, and know nothing of it. So those were
 // copies. One disk shows that of a recovery if it cannot have forgotten, and otherwise it takes most. held()
 // cannot tell, since the offer's ballot has made the leader start over.
@@ -236,7 +212,6 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
            listed->second.node.info.address == report.node.info.address;
   };
   if (!in_etcd_ || offered.stamp.cluster != newest_->stamp.cluster) return false;
-  if (IsOnlyTried() && IsWitnessedHere(offered)) return false;
   return (!offered.witnesses.empty() && HasMajority(offered, is_original)) ||
          (offered.lineage.HasBranchBeyond(newest_->lineage) &&
           std::ranges::any_of(offered.witnesses, has_stayed));
@@ -254,7 +229,7 @@ bool Proof::Disputes(const WitnessId& witness) const {
 }
 
 bool Proof::IsDisputed() const {
-  return IsOnlyTried() && !pending_ && !IsWitnessedHere(*newest_) &&
+  return IsOnlyTried() && !pending_ &&
          !NameWitnesses(*newest_, std::bind_front(&Proof::Disputes, this)).empty();
 }
 

@@ -116,7 +116,6 @@ class Proof {
   bool IsAhead(const CatalogStamp& stamp) const;
   bool IsAheadInForce(const CatalogStamp& known) const;
   bool IsRival(const Catalog& offered) const;
-  bool IsWitnessedHere(const Catalog& offered) const;
   bool IsOfCopy(const Catalog& offered) const;
   bool Disputes(const WitnessId& witness) const;
   void DropCopysOffer();

@@ -6,6 +6,7 @@
 
 #include "control/placement.h"
 #include "control/seating.h"
+#include "protocol/node_place.h"
 
 namespace sheaf {
 namespace {
@@ -153,6 +154,16 @@ const WitnessState* LiveWitness(const Term& term, const Catalog& catalog, const 
 bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& witness) {
   const WitnessState* record = LiveWitness(term, catalog, witness.name);
   return record != nullptr && record->disk == witness.disk;
+}
+
+bool MayBeCopy(const Heartbeat& report, const Catalog& saved) {
+  const auto listed = saved.members.find(report.node.info.name);
+  return report.catching_up && listed != saved.members.end() &&
+         PlaceOf(listed->second.node) != PlaceOf(report.node);
+}
+
+bool IsOriginalWitness(const Term& term, const Catalog& catalog, const WitnessId& witness) {
+  return IsLiveWitness(term, catalog, witness) && !MayBeCopy(*term.fleet.LiveReport(witness.name), catalog);
 }
 
 Time WhenMostReported(const Term& term, const Catalog& catalog) {

@@ -24,6 +24,11 @@ std::vector<std::string> NameWitnesses(const Catalog& catalog, const WitnessFilt
 const WitnessState* LiveWitness(const Term& term, const Catalog& catalog, const std::string& name);
 // Whether that is so, and of this very disk.
 bool IsLiveWitness(const Term& term, const Catalog& catalog, const WitnessId& witness);
+// A witness that has restarted in another place may have a copy of the disk, while the original makes a
+// majority with the silent ones. So it stands for the original only once a save has been stored without it.
+bool MayBeCopy(const Heartbeat& report, const Catalog& saved);
+// Whether it is live, and no such copy.
+bool IsOriginalWitness(const Term& term, const Catalog& catalog, const WitnessId& witness);
 
 // The latest moment since which a majority of live witnesses have all reported.
 Time WhenMostReported(const Term& term, const Catalog& catalog);
