@@ -30,3 +30,22 @@ A model that wrote none of these changes read them. It covers the tests below, w
 | `test_a_seal_hides_no_lost_file…`, `test_a_seal_heeds_a_list_with_longer_paths` | They became histories in `test_saves.py`. | Stricter. |
 
 Another model read this reviewer's own changes, and found none looser: `TestCluster` reports a router's miss only while a router is up, a node that gets no saves gets no catalog either, and a drill rewrites parts for a planted bug.
+
+## Later changes
+
+A third model, which wrote none of them, read these changes since `656baec1`. It judged them from the code, and did not run the planted bug.
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `PageHeap.ItsLimitFollows…` | A configured limit must admit 850 MiB of 1,000, and no longer 900, since room is now kept for loading. | **Looser** by 50 MiB, which is the fix's cost. It still exceeds the default's 800, and the refusals are unchanged. |
+| `ANodeWhoseMemoryIsFull…` | A router must be refused at 153 MiB of 160, and no longer at 148. It must be let in at 150, where publishes may leave a node. | **Looser** on the refusal by 5 MiB, and stricter on the admission. The threshold is now held from both sides. |
+| `ItTakesNoDraft…` | A draft must be taken at 800 MiB of 1,024, and no longer at 900. It must now be refused at 940 too. | **Looser** on the admission by 100 MiB, which is the cost of room for rollbacks. Stricter on the refusal. The threshold may lie anywhere between. |
+| `Loader.KnownGapAFullNode…` | Its publish, beside 11 MiB of other things, must now be refused. One beside 9 MiB must load again beside 11. | Stricter on what is admitted, but **its case is not fixed:** beside 12 MiB the copy still does not load. The new test demands that loss, and `KnownGapRowsThatAnEarlierRelease…` calls nearly the same one a bug, so a fix must change both. |
+| `DamageTest.KnownGapAPurge…` | Only the name. | As strict. `make test-known-issues` now runs it. |
+| `StartingRouterTest` | The old test became a fixture, with the same two waits, and gained a known gap. | As strict. |
+| `test_an_unsealed_leftover_delta_that_was_sent…` | The draft's case must now pass, and only a refusal that says "left over" is accepted. | Stricter. Its draft has one part, so a later part now has an expected failure of its own. |
+| `TestCluster`, on catching up | A fake node stops catching up by the real node's `EndsCatchingUp`, and no longer on any catalog that is vouched for. | Stricter: it also needs its own address and machine in the catalog. A mistake in that function now reaches the fake too. |
+| `restarted-witness-leases.patch` | The old plant changed an initial value that each round of gossip overwrites. The new one ignores a peer's word that it is catching up. | The old one planted next to nothing, so the new one is the first real trial. It is **broader** than its title, and so may be easier to catch: witnesses that were frozen count too. |
+| `EmptyNodeTest.NorOnceThatLeader…`, `AbandonedCandidateTest` | The first must now pass, with a leader that names its restore. The second is the old known gap with a fixture, beside a case that must keep the copy. | Stricter. |
+
+`UnreachedNode.IsNoCopyIfOnlyRoutersMissItButKeepsItsSeat` demands what the known gap after it calls a bug. A fix must change both.

@@ -10,4 +10,4 @@
 
 **What is left.** No seat moves on the routers' word. So a node that is hidden once it has its seat keeps that, with a warning, until it is drained.
 
-**Tests.** `HiddenSpare.*`.
+**Tests.** `HiddenSpare.*`, and `UnreachedNode.KnownGapThatOnlyRoutersMissInTheEndLeavesItsSeatToASpare` for what is left.

@@ -13,4 +13,4 @@ decoded and encoded catalogs, the witness's record, and three copies of the stor
 
 **Left.** The figure is still measured, and not derived. Several large models that all roll back again and again can pass it. `--dry-run` knows nothing of this room, or of anything else in a node's container.
 
-**Test.** `NodeTest.ItTakesNoDraftWhileALargeCatalogWouldFillItsContainer`.
+**Test.** `NodeTest.ItTakesNoDraftWhileALargeCatalogWouldFillItsContainer`, and `DryRunTest.KnownGapItFailsWhereTheyHaveNone` for the dry run.

@@ -13,4 +13,4 @@
 **With only a marker.** The first part of a draft now stands for its delta among the last four, at the cost of a table's record in the open draft. That misses a leftover in another part alone.
 Remembering every delta would grow the catalog for ever, and knowing files by content, to see through an archive, would read every unsealed delta twice. Neither was built: a seal does both.
 
-**Test.** The deltas in `test_saves.py`. For folders with only a marker, `test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change` is expected to fail after four other deltas.
+**Test.** The deltas in `test_saves.py`. For folders with only a marker, `test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change` is expected to fail after four other deltas, and `test_an_unsealed_leftover_part_of_a_draft_undoes_no_later_change` for a draft's second part.

@@ -192,6 +192,22 @@ TEST_F(UnreachedNode, IsNoCopyIfOnlyRoutersMissItButKeepsItsSeat) {
   EXPECT_TRUE(MayStop("s0r1"));
 }
 
+// Open, since no seat moves on the routers' word: journal/bugs/hidden-spare-takes-seat.md.
+TEST_F(UnreachedNode, KnownGapThatOnlyRoutersMissInTheEndLeavesItsSeatToASpare) {
+  router_version = 1;
+  Run(3s);
+  nodes["s0r0"].takes_routers_calls = false;
+  Run(3 * options.replace_after + 1min);
+  const uint32_t under_replicated = GetStatus().under_replicated;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(under_replicated, 0U), "under_replicated");
+
+  // The spare was fit all along.
+  ASSERT_TRUE(Drain("s0r0").ok());
+  Run(30s);
+  EXPECT_EQ(Saved().replicas[0][0], "spare");
+  EXPECT_EQ(GetStatus().under_replicated, 0U);
+}
+
 class HiddenSpare : public UnreachedNode {
  protected:
   HiddenSpare() {

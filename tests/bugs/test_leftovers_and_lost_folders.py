@@ -123,6 +123,34 @@ def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
     must_hold(served == rows[1], "an old row replaced a newer one")
 
 
+@pytest.mark.parametrize("part", [0, pytest.param(1, marks=FORGOTTEN)])
+def test_an_unsealed_leftover_part_of_a_draft_undoes_no_later_change(
+    shared: Cluster, tmp_path: Path, part: int
+) -> None:
+    job = Job(shared, tmp_path)
+
+    def end_save(folder: str) -> None:
+        (tmp_path / folder / "_SUCCESS").touch()
+        job.date(f"{folder}/_SUCCESS")
+
+    job.rebuild()
+    for row_id, rank in enumerate(RANKS):
+        job.write(f"{rank}/t", 1, row_id)
+        end_save(rank)
+    assert not job.send(Send(RANKS, delta=True, by_draft=True))
+    job.write("later/t", 2, part)
+    end_save("later")
+    assert not job.send(Send(("later",), delta=True))
+    job.write(f"{RANKS[1 - part]}/t", 3, 1 - part)
+    for rank in RANKS:
+        end_save(rank)
+    refusal = job.send(Send(RANKS, delta=True, by_draft=True))
+    assert not refusal or "left over" in refusal
+    with sheaf.Client(shared, model=job.model) as client:
+        served = client.lookup({"t": [part]}, deadline_ms=10_000)["t"].tolist()
+    must_hold(served == [[2] * 4], "an old row replaced a newer one")
+
+
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals a save over a copied folder")
 def test_a_damaged_copy_that_is_sealed_again_is_refused(shared: Cluster, tmp_path: Path) -> None:
     save(tmp_path / "copied", new_rows([1]))
