@@ -202,7 +202,7 @@ The manual lists [what is still open](../README.md#known-issues).
 | [recording-real-disks](recording-real-disks.md) | 2027-01-09 | An outside record through power cuts, failing disks, restores and upgrades |
 | [recording-every-client](recording-every-client.md) | 2027-01-09 | An outside record with every client, clock steps, limits and models |
 | [recording-the-release](recording-the-release.md) | 2027-01-10 | An outside record with 82 kinds of fault, and the long checks before release 0.2.0 |
-| [seeds-that-fail](seeds-that-fail.md) | 2027-01-10 | Six simulated runs that failed, and what became of each |
+| [seeds-that-fail](seeds-that-fail.md) | 2027-01-10 | Seven simulated runs that failed, and what became of each |
 | [eased-tests](eased-tests.md), [input-tests-reviewed](input-tests-reviewed.md), [changed-tests-reviewed](changed-tests-reviewed.md) | 2027-01-07 | The verdict on each test that was eased after it failed |
 | [durability-rules-undone](durability-rules-undone.md) | 2027-01-09 | Which test fails without each rule of durability |
 | [later-tests-reviewed](later-tests-reviewed.md) | 2027-01-09 | The verdicts on tests that the fixes since `cb1553f8` changed last |

@@ -29,6 +29,7 @@ A model went through the security and crash bugs that were known at `cb1553f8`, 
 | Lead | Outcome |
 |---|---|
 | A reload ignores the memory limit | Killed a node at every start. [Fixed](bugs/reload-gets-node-killed.md), also for [a node that is filled to the brim](bugs/full-node-cannot-reload-its-rows.md), unless an earlier release filled it. |
+| A repair's pieces are not charged | Real, in small containers. [Open](bugs/repair-kills-full-peers.md), with no attempt. |
 | A sweep's buffers, about 8 MiB, are not charged | Not tried. A full node of 128 MiB or less has no more margin than that. |
 | A silent caller outlasts its revocation | Real. [Fixed](bugs/silent-revoked-caller-gets-late-reply.md). |
 | A full server locks administrators out | Real. [Fixed](bugs/full-server-locks-out-administrators.md). |

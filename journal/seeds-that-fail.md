@@ -1,4 +1,4 @@
-# Six seeds that failed
+# Seeds that failed
 
 2027-01-10
 
@@ -19,4 +19,11 @@ Five of 10,000 failed at `fd3aecbd`, and a sixth once those were mended, since a
 |---|---|---|---|---|---|---|---|---|---|
 | Seeds | 2,500 | 1,500 | 1,000 | 1,000 | 1,000 | 2,000 | 400 | 200 | 400 |
 
-All pass with these fixes.
+All passed with these fixes, and with [the trust in a witness that stayed](bugs/old-machines-outvote-witness-that-stayed.md).
+
+## One that fails
+
+Once that trust was undone, 2000192 failed: a serial that was taken is free again. Two of three nodes have swapped addresses and gone back to old disks, and etcd is lost. The leader takes the third node's newer catalog for a clone's.
+That is the reopened bug, with no operator's slip. No version had been published in that run. `Simulation.KnownGapOldDisksAtNewAddresses…` pins the seed, and no assertion was changed.
+
+Believing the witness only when the others have moved since their own catalogs would pass it, by reading. It would also let a clone's witness replace the rows of live nodes that have moved, so it was not tried.

@@ -5,8 +5,8 @@ They took the rehearsal's catalog, and served its rows with no mark or warning.
 
 **Cause.** That fix believed any witness that had a catalog on record and reported from where it was listed. It assumed that a clone's witnesses report only to the clone's leader.
 
-**Fix.** It was undone. Both bugs need a lost etcd and an operator's slip, but the other keeps the data and warns.
+**Fix.** It was undone. Both bugs need a lost etcd and more, but the other keeps the data and warns.
 
-**Cost.** That other bug is open again.
+**Cost.** That other bug is open again, and [one seed of 10,000](../seeds-that-fail.md#one-that-fails) meets it.
 
 **Test.** `Recovery.AClonesWitnessThatReportsFirstDisplacesNothingWhileEtcdIsLost`, which fails with that fix.

@@ -1,11 +1,13 @@
 // Real threads, sockets and folders. The agent's decisions are tested in tests/sim.
 #include "shard/shard_server.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <thread>
 
+#include "base/test_memory_limit.h"
 #include "model/caller_messages.h"
 #include "model/read_messages.h"
 #include "protocol/leader_notice.h"
@@ -110,6 +112,18 @@ TEST_F(ShardServerTest, ServesWhatAPeerSentItAfterARestart) {
   Start(1);
   Await([&] { return Read(1, version, {}).empty(); });
   EXPECT_EQ(Read(1, version, {99'999, 100'000, 0, 0}), "100499 missing 500 500");
+}
+
+// Open: journal/bugs/repair-kills-full-peers.md.
+TEST_F(ShardServerTest, KnownGapItBuildsNoPieceForAPeerThatItsContainerCannotHold) {
+  TestCatalog control = NewCatalog();
+  const Uid version = Publish(control, ChangeKind::kReplace, CountingRows(100'000, 0));
+  const ScanCopy scan{.key = {version, 0}, .tables = {"table"}, .max_bytes = 1 << 20};
+  Send(0, kScanCopy, scan);
+  const TestMemoryLimit full(64, /*used_mebibytes=*/64);
+  const Result<Bytes> piece = writer_.Call(nodes_[0]->address(), kScanCopy, Encode(scan), kPatience);
+  const size_t piece_bytes = piece.ok() ? piece->size() : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(piece_bytes, 100'000U), "piece_bytes");
 }
 
 TEST_F(ShardServerTest, AHeldVersionIsOnlyComingUntilTheLeaderSaysSoOrIsLost) {

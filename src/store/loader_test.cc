@@ -127,6 +127,24 @@ TEST(Loader, ACopyThatComesBackNeedsRoomOnlyForWhatItsRelativeLacks) {
   }
 }
 
+// Open: journal/bugs/reload-takes-more-memory.md.
+TEST(Loader, KnownGapOlderVersionsThatComeBackTakeNoMoreMemoryThanBefore) {
+  Node node;
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(TableAction::kReplace, 1, kRows, kRowBytes)}}));
+  std::vector<CopyKey> older;
+  for (uint64_t version = 1; version < 10; ++version) {
+    const Change delta = Fill(TableAction::kPatch, version + 1, kRows / 20, kRowBytes, version * kRows / 20);
+    ASSERT_OK(node.Publish(version + 1, version, {{"t", delta}}));
+    older.push_back(Key(version));
+  }
+  const uint64_t before = node.store->usage().memory_bytes;
+  for (const CopyKey& key : older) node.store->Unload(key);
+  ASSERT_THAT(node.store->Reload(older), testing::SizeIs(older.size()));
+  ASSERT_TRUE(node.ServesAll());
+  const uint64_t after = node.store->usage().memory_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(after, before * 11 / 10), "after");
+}
+
 TEST(Loader, TakesALargeTableWithRepeatedRowsAndNoticesDamageInIt) {
   Node node;
   const Changes changes = {{"t", Fill(TableAction::kReplace, 1, 5000, kRowBytes)}};

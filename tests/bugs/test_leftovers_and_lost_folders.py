@@ -241,6 +241,13 @@ def test_a_torn_save_in_a_renamed_folder_is_refused(shared: Cluster, tmp_path: P
     must_hold(job.end(Send(("200",))), "new rows under the last save's IDs")
 
 
+def drop_table(job: Job) -> None:
+    dropping = sheaf.Draft(job.cluster, {"t": sheaf.Drop()}, key=job.model, model=job.model)
+    with dropping.part():
+        pass
+    dropping.commit()
+
+
 @pytest.mark.parametrize("versions_between", [0, pytest.param(1, marks=FORGOTTEN)])
 def test_a_leftover_delta_is_refused_after_its_table_is_dropped_and_added(
     shared: Cluster, tmp_path: Path, versions_between: int
@@ -263,10 +270,7 @@ def test_a_leftover_delta_is_refused_after_its_table_is_dropped_and_added(
             return True
         return False
 
-    dropping = sheaf.Draft(shared, {"t": sheaf.Drop()}, key=job.model, model=job.model)
-    with dropping.part():
-        pass
-    dropping.commit()
+    drop_table(job)
     for value in range(versions_between):
         sheaf.publish(shared, {"u": (np.arange(2), np.full((2, 4), value, np.float32))}, model=job.model)
     if versions_between:
@@ -302,14 +306,21 @@ def test_a_loss_that_is_skipped_hides_no_earlier_one(shared: Cluster, tmp_path: 
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals the predecessor's leftover")
-def test_a_new_models_queue_outlasts_a_change_of_its_predecessor(shared: Cluster, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_new_model", [True, False])
+def test_a_new_tables_queue_outlasts_a_change_of_its_predecessor(
+    shared: Cluster, tmp_path: Path, is_new_model: bool
+) -> None:
     job = Job(shared, tmp_path)
     for number in range(3):
         job.write(f"{number}/t", number)
         job.seal()
     job.rebuild()
-    job.model, like = f"next{job.model}", job.model
-    assert not job.send(Send(("0",)), "--like", like)
+    if is_new_model:
+        job.model, like = f"next{job.model}", job.model
+        assert not job.send(Send(("0",)), "--like", like)
+    else:
+        drop_table(job)
+        assert not job.send(Send(("0",)))
     must_hold(not job.send(Send(("1",), delta=True)), "a sound delta was refused")
 
 
