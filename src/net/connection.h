@@ -118,6 +118,7 @@ class Connection final : public EventLoop::Watcher,
   static constexpr size_t kMaxHelloBytes = 4096;
   static constexpr size_t kMaxBorrowedBytes = size_t{32} << 20;
   static constexpr size_t kMaxUnsentBytes = size_t{8} << 20;
+  static constexpr Rights kBulkRights = kPublishRight | kNodeRight;
 
   struct Outgoing {
     FrameHeader header;
@@ -125,6 +126,9 @@ class Connection final : public EventLoop::Watcher,
   };
 
   Connection(EventLoop& loop, Security security, Handlers handlers, bool accepted);
+
+  // Short enough to need no memory itself.
+  static Status OutOfMemory() { return {Code::kUnavailable, "out of memory"}; }
 
   void OnEvents(uint32_t events) override;
   void OnLoopGone() override;

@@ -1,0 +1,174 @@
+// How a Connection is dialled or accepted, shakes hands, and reviews its certificates.
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "base/random.h"
+#include "base/status.h"
+#include "net/connection.h"
+#include "net/dialler.h"
+#include "net/handshake_pacer.h"
+#include "net/keyring.h"
+#include "net/tls_stream.h"
+
+namespace sheaf {
+namespace {
+
+constexpr uint64_t kLongestReviewS = 10;
+constexpr Duration kHandshakeTimeout = 30s;
+
+}  // namespace
+
+Result<std::shared_ptr<Connection>> Connection::Dial(EventLoop& loop, const std::string& address,
+                                                     const Security& security, Handlers handlers,
+                                                     DialIntent intent) try {
+  std::shared_ptr<Connection> connection(
+      new Connection(loop, security, std::move(handlers), /*accepted=*/false));
+  connection->intent_ = intent;
+  SHEAF_ASSIGN(connection->dialler_, Dialler::Start(loop, security.resolver(), address,
+                                                    std::bind_front(&Connection::OnDialled, connection)));
+  return connection;
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
+}
+
+void Connection::OnDialled(Result<Fd> socket, SocketAddresses others) {
+  other_addresses_ = std::move(others);
+  FailUnless(socket.ok() ? Begin(*std::move(socket)) : socket.status());
+}
+
+bool Connection::DialOthers() {
+  if (open_ || other_addresses_.empty()) return false;
+  const auto dialler = Dialler::Start(*loop_, std::exchange(other_addresses_, {}),
+                                      std::bind_front(&Connection::OnDialled, shared_from_this()));
+  if (!dialler.ok()) return false;
+  dialler_ = *dialler;
+  reader_ = FrameReader();
+  const std::lock_guard lock(mutex_);
+  DropSocket();
+  return true;
+}
+
+Status Connection::Begin(Fd socket) try {
+  {
+    const std::lock_guard lock(mutex_);
+    socket_ = std::move(socket);
+    if (accepted_) ConnectionQuota::OfProcess().Await(place_, socket_);
+    taken_at_ = Now();
+    keys_ = security_.keys();
+    handshaking_ = keys_ != nullptr;
+    if (!handshaking_) share_.Join(handlers_.bulk_budget);
+    if (handshaking_) {
+      SHEAF_ASSIGN(tls_, TlsStream::Start(keys_->context.get(), accepted_));
+    }
+  }
+  SHEAF_TRY(Attach());
+  if (accepted_) return {};
+  if (handshaking_) return AdvanceHandshake();
+  Greet();
+  return {};
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
+}
+
+Result<std::shared_ptr<Connection>> Connection::Accept(EventLoop& loop, Fd socket, const Security& security,
+                                                       Handlers handlers) {
+  std::shared_ptr<Connection> connection(
+      new Connection(loop, security, std::move(handlers), /*accepted=*/true));
+  connection->peer_host_ = PeerHost(socket);
+  if (const Status begun = connection->Begin(std::move(socket)); !begun.ok()) {
+    connection->Close();
+    return begun;
+  }
+  // A connection changes loops only once it is open.
+  loop.After(kHandshakeTimeout, [weak = std::weak_ptr(connection)] {
+    const std::shared_ptr<Connection> late = weak.lock();
+    if (late && !late->open_) late->FailUnless(Error(Code::kDeadlineExceeded, "no handshake"));
+  });
+  return connection;
+}
+
+void Connection::OnEvents(uint32_t events) {
+  if (!handshaking_ || handlers_.pacer == nullptr || (accepted_ && has_received_)) return Serve(events);
+  if (awaits_pacer_)
+    return FailUnless({Code::kUnavailable, "the connection ended before its handshake's turn"});
+  // The loop keeps one that was accepted, so its memory goes as soon as it ends. A dialled one leaves the
+  // loop.
+  const std::shared_ptr<Connection> owned = shared_from_this();
+  auto step = [weak = std::weak_ptr(owned), kept = accepted_ ? nullptr : owned, events] {
+    const std::shared_ptr<Connection> self = weak.lock();
+    if (!self || !self->socket_.valid()) return;
+    if (std::exchange(self->awaits_pacer_, false)) self->Detach();
+    if (self->accepted_ && HasHungUp(self->socket_))
+      return self->FailUnless({Code::kUnavailable, "the caller has given up"});
+    const Status attached = self->Attach();
+    attached.ok() ? self->Serve(events) : self->FailUnless(attached);
+  };
+  handlers_.pacer->Add(std::move(step), owned);
+  if (!accepted_) return Detach();
+  // It still hears of a hang-up, as when the quota displaces it, and so gives its descriptor back.
+  awaits_pacer_ = true;
+  loop_->ChangeEvents(socket_.get(), 0, *this);
+}
+
+bool Connection::IsReviewDue(Time now) const {
+  return tls_ && (now >= review_at_.load() || time(nullptr) >= review_unix_s_);
+}
+
+Result<int64_t> Connection::JudgeCertificates(const Keys& latest) const try {
+  const Grant peer = latest.ends->Limit(peer_grant_);
+  Status valid = keys_->own.CheckExpiry();
+  if (valid.ok()) valid = peer.CheckExpiry();
+  if (!valid.ok()) {
+    ExpiredCertificates().Add();
+    return valid;
+  }
+  if (&latest != keys_.get() && !latest.Trusts(peer_grant_))
+    return Error(Code::kUnavailable, "the authority of ", peer_grant_.holder, " is no longer trusted");
+  return std::min(keys_->own.expires_unix_s, peer.expires_unix_s);
+} catch (const std::bad_alloc&) {
+  return OutOfMemory();
+}
+
+Status Connection::ReviewCertificates() {
+  const int64_t unix_s = time(nullptr);
+  const Grant& own = keys_->own;
+  const std::shared_ptr<const Keys> latest = security_.keys();
+  SHEAF_ASSIGN(review_unix_s_, JudgeCertificates(*latest));
+  Random random(Mix(Now().time_since_epoch().count()));
+  review_at_ = Now() + std::chrono::seconds(1 + random.Below(kLongestReviewS));
+  if (latest == keys_ || !open_) return {};
+  const Grant& renewed = latest->own;
+  if (!renewed.SameButForExpiry(own) || latest->ends->Limit(own).is_revoked()) {
+    outdated_unix_s_ = unix_s;
+  } else if (!outdated_unix_s_ && renewed.expires_unix_s != own.expires_unix_s) {
+    const int64_t left_s = std::min(own.expires_unix_s, renewed.expires_unix_s) - unix_s;
+    outdated_unix_s_ = unix_s + static_cast<int64_t>(random.Below(std::max<int64_t>(left_s, 1)));
+  }
+  if (outdated_unix_s_) {
+    outdated_ = unix_s >= *outdated_unix_s_;
+    review_unix_s_ = std::min(review_unix_s_.load(), *outdated_unix_s_);
+  }
+  return {};
+}
+
+Status Connection::AdvanceHandshake() {
+  const Result<bool> done = tls_->Handshake();
+  {
+    const std::lock_guard lock(mutex_);
+    Emit(tls_->TakeOutput());
+    if (!done.ok() || !*done) return done.status();
+    handshaking_ = false;
+    peer_grant_ = tls_->peer();
+    share_.Join((peer_rights() & kBulkRights) == 0 ? handlers_.budget : handlers_.bulk_budget, peer_holder(),
+                peer_host_);
+  }
+  if (accepted_) return {};
+  if ((peer_rights() & kServerRights) == 0)
+    return Error(Code::kPermissionDenied, "the server's certificate is a client's");
+  Greet();
+  return {};
+}
+
+}  // namespace sheaf
