@@ -192,7 +192,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 ## Bugs
 
 Each file in [bugs/](bugs/) tells how one bug was found, its cause, its fix, its test and the wrong guesses on the way. Those with one cause link to one account.
-The manual lists [what is still open](../README.md#known-issues).
+The manual lists [what is still open](../docs/reference/known-issues.md).
 
 | Entry | Date | Records |
 |---|---|---|

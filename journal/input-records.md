@@ -78,6 +78,6 @@ A tree hash would spread one large file over the cores, but no common tool would
 
 ## What is left
 
-With no earlier table and no list, a broken save that looks sound is published. That is now [an assumption](../README.md#known-issues), and the tests of lost files in
+With no earlier table and no list, a broken save that looks sound is published. That is now [an assumption](../docs/reference/known-issues.md#saves-that-look-whole), and the tests of lost files in
 `test_input_records.py` pin it, by trying the same folder in an unrelated model. So is a folder that was sealed after it broke. A held version's records count in its own model only for tables that it does not serve,
 or a held trial would stop the daily job. At first they did not count at all, and a new model's second `--hold` could lose its IDs. A table that the predecessor lacks is held to no older relative.

@@ -1,4 +1,4 @@
-"""Bugs that are still open. The README's known issues describe them."""
+"""Bugs that are still open. docs/reference/known-issues.md describes them."""
 
 from tests.scenarios.conftest import cluster, model, unstarted
 

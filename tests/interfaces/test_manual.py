@@ -81,6 +81,14 @@ def test_links_resolve() -> None:
     assert broken == []
 
 
+def test_the_readme_lists_or_counts_every_known_issue() -> None:
+    row = re.compile(r"(?m)^\| (?!Trigger )")
+    _, plain, others = (ROOT / "docs/reference/known-issues.md").read_text().split("\n## ", 2)
+    readme = (ROOT / "README.md").read_text().partition("## Known issues")[2]
+    assert len(re.findall(r"(?m)^- ", readme)) == len(row.findall(plain))
+    assert f"these and {len(row.findall(others))} others" in readme
+
+
 def test_the_programs_have_the_changelogs_newest_number_and_no_earlier_release_has_it() -> None:
     newest, *earlier = re.findall(r"(?m)^## (\d+\.\d+\.\d+)", (ROOT / "CHANGELOG.md").read_text())
     assert run(SHEAF, "--version").split()[1] == newest
