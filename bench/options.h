@@ -1,4 +1,4 @@
-// What `sheaf-bench run` was asked for. docs/reference/benchmark.md explains each flag.
+// What `sheaf-bench run` was asked for. README.md explains each flag.
 #pragma once
 
 #include <cstdint>

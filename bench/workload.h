@@ -1,4 +1,4 @@
-// A workload folder, as docs/reference/benchmark.md describes it.
+// A workload folder, as README.md describes it.
 #pragma once
 
 #include <cstdint>

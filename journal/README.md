@@ -3,6 +3,31 @@
 Each entry has one design decision: the problem, the options with their numbers, and what failed. An entry speaks of the code as it was on its
 date, and [the manual](../README.md#documentation) of today's. [experiments/](../experiments/README.md) has the programs and the designs that lost.
 
+## Read these first
+
+| Entry | Says |
+|---|---|
+| [one-catalog](one-catalog.md) | Why one document says what should exist, and nodes fit their disks to it |
+| [witnesses](witnesses.md) | Why a leader trusts the nodes, and not etcd |
+| [whole-copies](whole-copies.md) | When a version is durable |
+| [a-gate-before-deletion](a-gate-before-deletion.md) | Why a record alone deletes nothing |
+| [histories-that-look-alike](histories-that-look-alike.md) | What no restore can tell by itself |
+| [one-read-call](one-read-call.md) | How a call is pinned to a version |
+| [version-floor](version-floor.md) | How answers stay in version order |
+| [answers-in-doubt](answers-in-doubt.md) | Why a last survivor answers, with a mark |
+| [one-rule-for-leases](one-rule-for-leases.md) | What makes an unmarked answer fresh |
+| [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | Why all readers switch together |
+| [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | Why memory is spent to save calls |
+| [one-cache-for-all-readers](one-cache-for-all-readers.md) | How quiet clients learn what is hot |
+| [a-rankers-cold-memory](a-rankers-cold-memory.md) | Where a lookup's time goes |
+| [few-large-nodes](few-large-nodes.md) | What hedges do to busy nodes |
+| [paged-layout](paged-layout.md) | How versions share memory |
+| [inputs-that-look-alike](inputs-that-look-alike.md) | Which broken saves can be told from sound ones |
+| [simulation](simulation.md) | How the control plane runs under seeded faults |
+| [outside-checker](outside-checker.md) | How the promises are judged from outside |
+| [a-fair-benchmark](a-fair-benchmark.md) | How Sheaf is compared with Valkey |
+| [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | What broke with 2,500 rankers |
+
 ## The read path
 
 | Entry | Date | Decision | Code | Today |
@@ -219,7 +244,7 @@ The manual lists [what is still open](../docs/reference/known-issues.md).
 
 ## Past measurements
 
-These decide nothing. [Performance](../docs/reference/performance.md) and [scaling](../docs/reference/scaling.md) have the current figures.
+These decide nothing. [Performance](../docs/reference/performance.md) has the current figures.
 
 | Entry | Date | Records |
 |---|---|---|
@@ -231,4 +256,6 @@ These decide nothing. [Performance](../docs/reference/performance.md) and [scali
 | [a-run-at-full-size](a-run-at-full-size.md) | 2027-01-07 | What broke with 2.4 billion rows, and at 12 ms again |
 | [mixed-path-on-separate-machines](mixed-path-on-separate-machines.md) | 2027-01-07 | The mixed path on many machines |
 | [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | 2027-01-09 | Growth, 2,500 rankers, 12 ms, paced uploads and a lost zone, on many machines |
+| [figures-at-0.2.0](figures-at-0.2.0.md), [earlier-scaling](earlier-scaling.md) | 2027-01-10 | That release's figures, for one machine and for many |
+| [earlier-releases](earlier-releases.md) | 2027-01-10 | The changes and upgrade steps up to 0.2.0 |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |

@@ -18,7 +18,7 @@ Except where 12 ms is named, the deadline is 100 ms. A cluster's rate is its hig
 
 ## The answers
 
-[The manual](../docs/reference/scaling.md) has the tables, and `bench/results/2027-01-09-machines-*.txt` every report. **Four aims were missed, and the fifth was met in a way that means little.**
+[The manual](earlier-scaling.md) has the tables, and `bench/results/2027-01-09-machines-*.txt` every report. **Four aims were missed, and the fifth was met in a way that means little.**
 
 | Cluster | Machines; cores | Commit | Core-hours |
 |---|---|---|---|

@@ -128,7 +128,7 @@ The rebuild, the rebalance and the benchmark's pauses were not run at this size.
 ### The stand-in
 
 `kestrel` at `--scale 0.1` ran as 60 x 3 on 79 machines, or 91 above 1,200 requests/s. Sixty had 2 cores and three nodes each. A *full run* has all of
-[the benchmark's trouble](../docs/reference/benchmark.md#the-standard-workloads), and a *probe* of 6 s only the pauses. Except in the first run, the machines were those of 108 that lost least time to their hosts.
+[the benchmark's trouble](../bench/method.md#the-standard-workloads), and a *probe* of 6 s only the pauses. Except in the first run, the machines were those of 108 that lost least time to their hosts.
 The *bare network* is `experiments/bare-network`, which sends the same messages over plain TCP with no trouble, just before or after.
 
 These are full runs at `f37b9fc`, at 12 ms and 1,200 requests/s. **All three failed the gate.**

@@ -29,7 +29,7 @@ Unless a section says otherwise, everything ran over loopback, on 24 of the 32 p
 on first use, so 32 GiB were touched beforehand. Sheaf is `fa86fe0`, with 60 shards x 3 replicas, and plain text unless a row says TLS. Valkey 9.1.0 has
 [the best settings that we found](a-fair-benchmark.md#the-peers-with-quiet-rankers), and no replicas, faults or publishes.
 
-[The benchmark](../docs/reference/benchmark.md) defines the gate and the workloads. A *quiet ranker* sends about 100 requests/s and shares nothing with the others. A *full run* lasts 60 s, and has
+[The benchmark](../bench/method.md) defines the gate and the workloads. A *quiet ranker* sends about 100 requests/s and shares nothing with the others. A *full run* lasts 60 s, and has
 all the trouble. A *probe* lasts 2 s, has at most the pauses, and is optimistic. The full runs are from one sitting and the probes from another, with no void run in either.
 [The raw results](../bench/results/README.md) include Sheaf's failed runs.
 
@@ -127,6 +127,6 @@ These are from `3935321`, and were not repeated. Each is one run of `kestrel`, w
 
 ## Elsewhere
 
-[Storage format](../docs/internals/storage-format.md#memory) has the memory to allow for.
-[Scaling](../docs/reference/scaling.md) has the figures for separate machines.
+[Storage format](../src/store/README.md#memory) has the memory to allow for.
+[Scaling](earlier-scaling.md) has the figures for separate machines.
 [The journal](java-and-go.md#how-a-lookup-waits) compares the languages, as `make time-interfaces` does.

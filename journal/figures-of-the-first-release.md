@@ -31,7 +31,7 @@ machine, a request's CPU moved between 200 and 380 us within half an hour, so co
 
 Sheaf has 60 shards x 3 replicas, and plain text unless a row says TLS. Its one busy client has 12 cores. Valkey has 20
 servers and 4 client cores, [the best settings that we found](peer-clients.md), and no replicas, faults or
-publishes. [The benchmark](../docs/reference/benchmark.md) defines the gate. A *full run* lasts 60 s, and for Sheaf has all the trouble. A
+publishes. [The benchmark](../bench/method.md) defines the gate. A *full run* lasts 60 s, and for Sheaf has all the trouble. A
 *probe* lasts 2 s, has only the pauses, and is optimistic. Each ratio is of Sheaf's best full run to Valkey's best probe in the same round.
 
 Runs have the read path of `acb8028` unless they say otherwise; [the later changes](a-slow-network.md) were not measured against Valkey.
@@ -136,7 +136,7 @@ Direct mode on Zen 5; the range of three rounds.
 ## Memory and publishing
 
 Two runs of `bench/publishing.py kestrel --insecure`, on an idle cluster on Zen 5, with d8e12f5. Today's layout
-[takes more memory](../docs/internals/storage-format.md#memory), and misses the first two targets at 64 B a row.
+[takes more memory](../src/store/README.md#memory), and misses the first two targets at 64 B a row.
 
 | | Measured | Target |
 |---|---|---|

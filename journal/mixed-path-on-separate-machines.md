@@ -65,7 +65,7 @@ trip of 2 ms or more, which is far slower than a data centre's network. It also 
 | 1 | 4 | The publisher, and a ranker of 2 requests/s |
 
 - The workload has `--scale 0.1`: 2 million rows, and requests of the full size. A rebalance gave [3 lanes of 10 shards](../docs/reference/placement.md), and 30 wide ones.
-- A *full run* lasts 60 s, with all of [the benchmark's trouble](../docs/reference/benchmark.md#the-standard-workloads): 240 replica pauses, six router pauses, a wide shard's replica
+- A *full run* lasts 60 s, with all of [the benchmark's trouble](../bench/method.md#the-standard-workloads): 240 replica pauses, six router pauses, a wide shard's replica
   killed for 30 s, a laned one's isolated for 3 s, three deltas and a rebuild. The victims are not aimed at the busiest replica. A *probe* has only the pauses.
 - *Screened* machines are those of 109 that lost least time to their hosts in 10 s of the same load, before the series.
 - The *bare network* is `experiments/bare-network`, which sends the mixed path's messages over plain TCP for 15 to 30 s, just before or after a run.
@@ -92,7 +92,7 @@ In the second row, over half of the misses were lookups that a client refused, h
 
 Deltas were published in 1.1 to 1.4 s, and the rebuild in about 2 s. Every ranker had each within 5 s.
 
-The other [paths](../docs/use/client.md#paths), at the same rate on screened machines:
+The other [paths](../docs/use/lookups.md#paths), at the same rate on screened machines:
 
 | Plan | `path` | Run | Commit | On time | p50, ms |
 |---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Recording marks and restores
 
-The [mark](../docs/use/client.md#answers-in-doubt), [cold starts](cold-starts.md) and stamped restores were judged by a recorder that shares no code
+The [mark](../docs/use/lookups.md#answers-in-doubt), [cold starts](cold-starts.md) and stamped restores were judged by a recorder that shares no code
 with the checker, and is not kept.
 
 ## What was recorded

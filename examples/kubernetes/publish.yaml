@@ -9,7 +9,7 @@ spec:
       securityContext: {runAsNonRoot: true, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: sheaf
-          image: localhost/sheaf:0.2.0
+          image: localhost/sheaf:0.3.0
           args: [publish, --cluster, /etc/sheaf, --key, first, /v1]
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           volumeMounts:

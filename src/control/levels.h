@@ -1,4 +1,4 @@
-// How a cluster gets from one release's level to the next (docs/internals/protocol.md#levels).
+// How a cluster gets from one release's level to the next (net/README.md#levels).
 #pragma once
 
 #include <optional>

@@ -3,7 +3,7 @@
 //   header | chunk | chunk | ... | index          chunk: upserted IDs | deleted IDs | rows
 //
 // The list of copies holds the index's place and checksum, and the index holds each chunk's, so a file that
-// is damaged, or is not the one that was written, is noticed. docs/internals/storage-format.md has the
+// is damaged, or is not the one that was written, is noticed. README.md has the
 // details.
 #pragma once
 

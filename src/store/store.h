@@ -1,4 +1,4 @@
-// Everything that one shard node keeps, on disk and in memory. docs/internals/storage-format.md describes the
+// Everything that one shard node keeps, on disk and in memory. README.md describes the
 // files.
 //
 //   BeginDraft -> Append ... -> Seal (again, for another base) -> CloseDraft       Seal -> Find ... -> Drop

@@ -395,7 +395,7 @@ TEST(Store, MemoryAndDiskStayLevelOverManyDeltas) {
   // itself.
   const double slot_bytes = kRows * (8 + 64 + 4);
   const double level_bytes = 1.11 * slot_bytes + 3 * (static_cast<double>(fresh.memory_bytes) - slot_bytes);
-  EXPECT_LT(level_bytes, 1.67 * kRowBytes) << "docs/internals/storage-format.md tells users what to allow";
+  EXPECT_LT(level_bytes, 1.67 * kRowBytes) << "docs/internals/shard-node.md tells users what to allow";
   for (uint64_t number = 2; number <= 25; ++number) {
     ASSERT_OK(
         node.Publish(number, number - 1, {{"t", Fill(kPatch, number, kRows / 20, 64, number % 20, 20)}}));

@@ -13,7 +13,7 @@ import pytest
 
 from tests.interfaces.support import BUILD, PATIENCE_S, ROOT, SHEAF, run
 
-PATTERNS = ("*.md", "docs/**/*.md", "bench/**/README.md", "tests/*/README.md")
+PATTERNS = ("*.md", "docs/**/*.md", "bench/**/*.md", "src/*/README.md", "tests/*/README.md")
 PAGES = sorted(page for pattern in PATTERNS for page in ROOT.glob(pattern))
 BLOCK = re.compile(r"^(<!-- run -->\n+)?```(\w*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 COMMAND = re.compile(r"(?:^|[(|&;]) *(?:\S*/)?(sheaf(?:-bench)?) +([a-z][^\n|#;&)]*)", re.MULTILINE)

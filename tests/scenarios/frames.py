@@ -1,4 +1,4 @@
-"""A reader that writes the frames of docs/internals/protocol.md by hand."""
+"""A reader that writes the frames of src/net/README.md by hand."""
 
 import contextlib
 import ctypes

@@ -1,4 +1,4 @@
-"""The limits of docs/operate/security.md, on each role."""
+"""The budgets of src/net/README.md, on each role."""
 
 import functools
 from collections.abc import Iterator

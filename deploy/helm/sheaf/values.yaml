@@ -1,7 +1,7 @@
 # docs/operate/kubernetes.md shows these in use.
 
 images:
-  sheaf: localhost/sheaf:0.2.0  # wherever you have put the result of `make image`
+  sheaf: localhost/sheaf:0.3.0  # wherever you have put the result of `make image`
   etcd: registry.k8s.io/etcd:3.5.21-0
   kubectl: registry.k8s.io/kubectl:v1.34.3  # within one minor version of your Kubernetes
   pullPolicy: IfNotPresent

@@ -1,6 +1,7 @@
-# Scaling
+# Earlier builds on separate machines
 
-How Sheaf behaves on separate machines, and how to size a large cluster. [Performance](performance.md) has the figures for one machine.
+2027-01-10. The scaling page as it stood at release 0.2.0. Each section names the commit that it measured.
+[Performance](../docs/reference/performance.md) has the current figures.
 
 | Aim | Result |
 |---|---|
@@ -13,13 +14,13 @@ How Sheaf behaves on separate machines, and how to size a large cluster. [Perfor
 ## Separate machines
 
 These were AMD EPYC virtual machines in three zones, which can differ in speed by a factor of two. Their traffic went through tunnels in user space, with a round trip of 2 ms or more.
-**Their hosts typically withheld 10 to 25% of the processor time, and over 60% on some machines.** By [the benchmark's rule](benchmark.md#the-gate) that voids the runs, so they show little about latency on dedicated hardware.
+**Their hosts typically withheld 10 to 25% of the processor time, and over 60% on some machines.** By [the benchmark's rule](../bench/method.md#the-gate) that voids the runs, so they show little about latency on dedicated hardware.
 
 Unless stated, the deadline is 100 ms, and the workload is `kestrel` with 2 million rows of 64 B and requests of 4,000 IDs. Clients have default settings and TLS.
 A *probe* lasts 6 s and has the benchmark's pauses. The *bare network* sends the same messages over plain TCP, with no rows, hedging or trouble.
 
-Every answer counted here was checked, and none was wrong. [The driver](../../bench/README.md#separate-machines) repeats the runs.
-[The journal](../../journal/a-fleet-on-separate-machines.md) has the choice of machines and the spoilt runs, and `bench/results` has the reports.
+Every answer counted here was checked, and none was wrong. [The driver](../bench/README.md#separate-machines) repeats the runs.
+[The journal](a-fleet-on-separate-machines.md) has the choice of machines and the spoilt runs, and `bench/results` has the reports.
 
 ### Growth
 
@@ -55,7 +56,7 @@ Past its limit, the cluster served fewer lookups on time than at 25,200. It was 
 | 33.7% | 47% | 48.2% | 1.28 |
 
 The bare network's median was 12 to 15 ms, and that build's clients took the delay for overload.
-[On quieter hosts](../../journal/a-run-at-full-size.md#the-stand-in), `f37b9fc` had 93 to 98.8% on time. Allow a deadline of about five times the median latency.
+[On quieter hosts](a-run-at-full-size.md#the-stand-in), `f37b9fc` had 93 to 98.8% on time. Allow a deadline of about five times the median latency.
 
 ### A lost zone
 
@@ -75,7 +76,7 @@ These have rows of 256 B, at Kestrel's 13 million for each shard, with three del
 | 12 x 3 | `7e2c7e5b` | 300 | 96.8%; 98.8%; 98.8% | 26 to 29 s | 316 s |
 | 60 x 3 | `81135bca` | 600 | Not recorded | 43 to 54 s | 540 s |
 
-[All 2.4 billion rows](../../journal/a-run-at-full-size.md#full-size) have been served only without [pacing](../use/publishing.md#sharing-a-link-with-lookups), at `2fe122c`. A delta took 16 to 18 s, and 29% of lookups were on time during its upload.
+[All 2.4 billion rows](a-run-at-full-size.md#full-size) have been served only without [pacing](../docs/use/publishing.md#sharing-a-link-with-lookups), at `2fe122c`. A delta took 16 to 18 s, and 29% of lookups were on time during its upload.
 
 ## Sizing for 250,000 requests/s
 
@@ -87,11 +88,11 @@ These have rows of 256 B, at Kestrel's 13 million for each shard, with three del
 | 6 x 3, one node on each machine, rows of 256 B, 2,400 requests/s | 2.3 | 0.2 | 2.3 |
 
 The first is mostly the cost of 42 calls, and the second that of 1 MB of rows. For 180 x 3 we add them. For 21 x 3 we add 0.7 ms to the second, for a router's 13 calls.
-The cores below are then at most 60% busy with one zone lost. [`sheaf plan`](../operate/operations.md#size-a-cluster) gives the memory, disk and traffic, for 2.4 billion rows of 256 B with room for a rebuild.
+The cores below are then at most 60% busy with one zone lost. [`sheaf plan`](../docs/operate/operations.md#size-a-cluster) gives the memory, disk and traffic, for 2.4 billion rows of 256 B with room for a rebuild.
 
 | | 180 x 3, three nodes on each machine | 21 x 3, one node on each machine |
 |---|---|---|
-| [Plan](placement.md) | 3 lanes of 30 shards, and 90 wide | 3 lanes of 7, overlapped |
+| [Plan](../docs/reference/placement.md) | 3 lanes of 30 shards, and 90 wide | 3 lanes of 7, overlapped |
 | A ranker's calls | 31 | 8 |
 | Busy cores in shard nodes | 1,130 | 750 |
 | Shard machines | 90 of 26 cores, and 90 of 6 | 63 of 32 cores |
