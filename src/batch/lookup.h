@@ -101,6 +101,13 @@ struct PendingLookup {
 // Any number may wait, and a full heap leaves only small blocks (base/reserve.h).
 using Lookups = std::list<PendingLookup>;
 
+struct Answered {
+  PendingLookup lookup;
+  AnswerPtr answer;
+  uint32_t member = 0;  // of its batch
+};
+using Answers = std::list<Answered>;
+
 // The checks that need no manifest.
 Status ValidateRequest(const Request& request);
 

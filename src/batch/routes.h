@@ -10,7 +10,7 @@
 
 #include "batch/lookup.h"
 #include "batch/repeat_share.h"
-#include "calls/peers.h"
+#include "model/peers.h"
 #include "model/view.h"
 
 namespace sheaf {

@@ -1,1 +1,1 @@
-sheaf_library(calls DEPS sheaf_model sheaf_net)
+sheaf_library(calls DEPS sheaf_flight)

@@ -4,7 +4,7 @@
 #include <bit>
 
 #include "base/text.h"
-#include "calls/delay_text.h"
+#include "flight/delay_text.h"
 
 namespace sheaf {
 namespace {

@@ -14,12 +14,12 @@
 #include "base/cpu.h"
 #include "base/metrics.h"
 #include "calls/hedge_budget.h"
-#include "calls/latency_estimate.h"
 #include "calls/peer_health.h"
 #include "calls/peer_queue.h"
-#include "calls/peers.h"
-#include "calls/remark.h"
 #include "calls/throttle.h"
+#include "flight/latency_estimate.h"
+#include "flight/remark.h"
+#include "model/peers.h"
 #include "net/frame.h"
 
 namespace sheaf {

@@ -7,7 +7,7 @@
 #include "base/log.h"
 #include "base/status.h"
 #include "calls/call_explainer.h"
-#include "calls/descriptor_counts.h"
+#include "flight/descriptor_counts.h"
 #include "model/read_messages.h"
 
 namespace sheaf {

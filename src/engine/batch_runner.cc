@@ -5,8 +5,8 @@
 #include "base/out_of_memory.h"
 #include "batch/lookup_meter.h"
 #include "calls/call_explainer.h"
-#include "calls/delay_text.h"
 #include "engine/recovery.h"
+#include "flight/delay_text.h"
 #include "model/caller_messages.h"
 
 namespace sheaf {

@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "engine/explanations.h"
-#include "engine/parked_lookups.h"
 #include "engine/pending_batch.h"
 #include "engine/second_opinions.h"
+#include "flight/parked_lookups.h"
 
 namespace sheaf {
 

@@ -11,10 +11,10 @@
 #include <set>
 
 #include "calls/call_explainer.h"
-#include "calls/descriptor_counts.h"
-#include "engine/route_maker.h"
+#include "flight/descriptor_counts.h"
 #include "model/caller_messages.h"
 #include "model/refusals.h"
+#include "view/route_maker.h"
 
 namespace sheaf {
 namespace {

@@ -8,15 +8,15 @@
 
 #include "base/log_hook.h"
 #include "config/cluster_config.h"
-#include "engine/cache_upkeep.h"
-#include "engine/directory.h"
 #include "engine/lookup_queue.h"
 #include "engine/lookup_tally.h"
-#include "engine/route_maker.h"
 #include "engine/side_door.h"
-#include "engine/switch_queue.h"
 #include "engine/worker.h"
+#include "hot/cache_upkeep.h"
 #include "sheaf/client.h"
+#include "view/directory.h"
+#include "view/route_maker.h"
+#include "view/switch_queue.h"
 
 namespace sheaf {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "calls/call_explainer.h"
-#include "calls/delay_text.h"
+#include "flight/delay_text.h"
 #include "model/refusals.h"
 
 namespace sheaf {

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "batch/lookup.h"
-#include "engine/shared_budget.h"
+#include "flight/shared_budget.h"
 
 namespace sheaf {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "calls/descriptor_counts.h"
+#include "flight/descriptor_counts.h"
 #include "model/call_cost.h"
 
 namespace sheaf {

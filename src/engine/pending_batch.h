@@ -11,8 +11,8 @@
 #include "batch/batch.h"
 #include "calls/hedged_caller.h"
 #include "engine/path_chooser.h"
-#include "engine/shared_budget.h"
-#include "engine/view_source.h"
+#include "flight/shared_budget.h"
+#include "view/view_source.h"
 
 namespace sheaf {
 
@@ -27,13 +27,6 @@ struct BatchContext {
   ViewSource& views;
   const Currency& currency = views.currency();
 };
-
-struct Answered {
-  PendingLookup lookup;
-  AnswerPtr answer;
-  uint32_t member = 0;  // of its batch
-};
-using Answers = std::list<Answered>;
 
 //   Add() each lookup -> Plan() -> StartCalls() -> WentWell()? -> AnswerAll()
 //                                                      | no

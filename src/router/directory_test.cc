@@ -1,5 +1,5 @@
 // Which views a reader takes, and from whom.
-#include "engine/directory.h"
+#include "view/directory.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

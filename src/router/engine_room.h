@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "engine/cache_upkeep.h"
+#include "hot/cache_upkeep.h"
 
 namespace sheaf {
 

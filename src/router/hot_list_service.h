@@ -5,7 +5,7 @@
 #include <set>
 
 #include "engine/engine.h"
-#include "engine/hot_list_keeper.h"
+#include "hot/hot_list_keeper.h"
 #include "net/server.h"
 
 namespace sheaf {

@@ -1,4 +1,4 @@
-#include "engine/lease.h"
+#include "view/lease.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

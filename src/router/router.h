@@ -6,11 +6,11 @@
 #include <vector>
 
 #include "base/lease_clock.h"
-#include "engine/lease.h"
 #include "net/server.h"
 #include "protocol/reachability.h"
 #include "router/router_metrics.h"
 #include "router/served_models.h"
+#include "view/lease.h"
 
 namespace sheaf {
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/sanitizers.h"
-#include "engine/fake_cache_host.h"
+#include "hot/fake_cache_host.h"
 #include "router/fake_cluster.h"
 
 namespace {

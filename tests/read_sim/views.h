@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "engine/view_source.h"
 #include "read_sim/world.h"
+#include "view/view_source.h"
 
 namespace sheaf::read_sim {
 

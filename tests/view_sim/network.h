@@ -4,9 +4,9 @@
 #include <map>
 #include <set>
 
-#include "engine/directory_io.h"
 #include "model/read_messages.h"
 #include "sim/simulator.h"
+#include "view/directory_io.h"
 
 namespace sheaf::view_sim {
 

@@ -1,7 +1,7 @@
 // A production Directory, and what an engine's lookups would ask of it.
 #pragma once
 
-#include "engine/directory.h"
+#include "view/directory.h"
 #include "view_sim/network.h"
 
 namespace sheaf::view_sim {

@@ -11,11 +11,11 @@
 #include <vector>
 
 #include "config/cluster_config.h"
-#include "engine/cluster_judge.h"
-#include "engine/moved_seeds.h"
 #include "model/read_messages.h"
 #include "model/view.h"
 #include "net/rpc_client.h"
+#include "view/cluster_judge.h"
+#include "view/moved_seeds.h"
 
 namespace sheaf {
 

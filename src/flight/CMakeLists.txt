@@ -1,0 +1,1 @@
+sheaf_library(flight DEPS sheaf_view sheaf_wire)

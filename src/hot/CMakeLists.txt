@@ -1,0 +1,1 @@
+sheaf_library(hot DEPS sheaf_batch sheaf_net)

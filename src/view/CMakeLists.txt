@@ -1,0 +1,1 @@
+sheaf_library(view DEPS sheaf_batch sheaf_net sheaf_config)

@@ -1,0 +1,1 @@
+sheaf_library(wire DEPS sheaf_net)
