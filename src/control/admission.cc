@@ -10,7 +10,6 @@
 #include "control/hosts.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
-#include "control/levels.h"
 #include "control/plan_choice.h"
 #include "control/predecessor.h"
 #include "control/retention.h"
@@ -111,9 +110,6 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
   for (const TableChange& change : request.tables) {
     SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog.Current(draft.model), change));
-    // An older server could not decode the catalog.
-    if (const ElementType type = draft.tables.back().entry.shape.type; IsRowwise(type))
-      SHEAF_TRY(CheckUpgraded(term, Cat("a table of ", ElementTypeName(type))));
   }
   const auto name_of = [](const DraftTable& table) -> const std::string& { return table.entry.name; };
   std::ranges::sort(draft.tables, {}, name_of);

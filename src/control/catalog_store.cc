@@ -32,7 +32,7 @@ struct Head {
 };
 
 // Revisions start again in an erased etcd, so the leader key's alone could be a later leader's too. The value
-// is the leader's level: a controller of level 3 deposes one that gives none.
+// is the leader's level.
 std::string KeyOfTerm(LeaseId lease) { return Cat("/sheaf/term/", lease); }
 
 std::string KeyOfRecord(uint64_t name) { return Cat(kCatalogKey, '/', name); }
@@ -162,7 +162,7 @@ Status CatalogStore::SaveCatalog(const Catalog& catalog, KvTransaction::Put epoc
     SHEAF_TRY(make_room(1, value.size()));
     write.puts.push_back({KeyOfRecord(name), value});
   }
-  const uint32_t level = std::max(catalog.level, kLowestServerLevel);
+  const uint32_t level = std::max(catalog.level, kLowestLevel);
   const Bytes head = Encode(Head{catalog.format, level, tree.checksum, std::move(tree.root)});
   SHEAF_TRY(make_room(2, head.size()));
   write.puts.push_back(std::move(epoch));

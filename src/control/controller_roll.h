@@ -19,7 +19,7 @@ struct ControllerNote {
   std::vector<std::string> troubles;     // in words, for `status`
   bool unfit = false;                    // by its clock it may refuse sound certificates
   std::vector<std::string> strays;       // shard nodes that keep calling it, and so do not reach the leader
-  uint32_t level = kLowestServerLevel;   // its highest
+  uint32_t level = kLowestLevel;         // its highest
   std::map<std::string, Uid> foundings;  // of the strays that have one
   std::optional<bool> has_taken_over;    // as in Leader; an older release does not say
   SHEAF_FIELDS(name, address, cluster_name, troubles, unfit, strays, level, foundings, has_taken_over)

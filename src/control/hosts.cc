@@ -83,7 +83,7 @@ bool AddsShards(const Catalog& catalog, const DraftRecord& draft) {
 }
 
 void AddHosts(const Term& term, Catalog& catalog, DraftRecord& draft) {
-  if (!AddsShards(catalog, draft) || !catalog.IsUpgraded()) return;
+  if (!AddsShards(catalog, draft)) return;
   // Two sets of hosts might share machines.
   const auto is_host = [](const auto& member) { return !member.second.hosted.empty(); };
   if (std::ranges::any_of(catalog.members, is_host)) return;

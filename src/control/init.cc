@@ -42,7 +42,10 @@ Status ApplyInit(Term& term, const Init& request) {
   Catalog& catalog = term.catalog;
   SHEAF_TRY(CheckBlank(catalog));
   SHEAF_TRY(CheckDisksAreEmpty(term.fleet));
-  if (request.restore) return AwaitRestore(term);
+  if (request.restore) {
+    AwaitRestore(term);
+    return {};
+  }
   if (!catalog.awaited_founding.empty())
     return {Code::kConflict, DescribeUnfounded(catalog.awaited_founding)};
   SHEAF_TRY(CheckSeatsAreTaken(term));

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "control/levels.h"
 #include "control/predecessor.h"
 
 namespace sheaf {
@@ -178,7 +177,7 @@ Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, Draf
     if (const std::optional<EarlierTable> served = FindIn(catalog.Current(draft.model), name))
       SHEAF_TRY(CheckIsNoLeftover(files, *served));
     // With no seal, the first part's files stand for the whole delta's.
-    if (request.number == 0 && files.delta && files.saves.empty() && catalog.IsUpgraded()) {
+    if (request.number == 0 && files.delta && files.saves.empty()) {
       draft.terms.inputs.resize(draft.tables.size());
       draft.terms.inputs[table - draft.tables.data()].deltas = {*files.delta};
     }
@@ -195,7 +194,6 @@ Status AcceptFilesOfPart(const Catalog& catalog, const FinishPart& request, Draf
 }
 
 void RecordFiles(const Term& term, const BeginDraft& request, DraftRecord& draft) {
-  if (!CheckUpgraded(term, "a record of input").ok()) return;
   for (const TableChange& change : request.tables) {
     const std::optional<EarlierTable> earlier =
         FindEarlierTable(term.catalog, request.model, draft.terms.predecessor, change.name);

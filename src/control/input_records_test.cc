@@ -377,19 +377,5 @@ TEST_F(InputRecordsTest, OnlyAModelThatTheCertificateCoversCanBeThePredecessor) 
     EXPECT_THAT(PredecessorOf("team1-6", like, scope), FailsWith(Code::kPermissionDenied, like));
 }
 
-TEST_F(InputRecordsTest, NothingIsRecordedOrInheritedUntilTheClusterIsUpgraded) {
-  Publish(Whole("ctr-1", std::nullopt));
-  Term term{.random = Random(1), .fleet = Fleet(1, Time()), .catalog = cluster_.Saved()};
-  term.catalog.level = kLowestServerLevel;
-  term.controllers.push_back({.name = "older", .level = kLowestServerLevel});
-  BeginDraft request = Whole("ctr-2", kListed);
-  const Result<DraftRecord> draft = PlanDraft(term, request, {});
-  ASSERT_TRUE(draft.ok());
-  EXPECT_EQ(draft->terms.predecessor, "");
-  EXPECT_TRUE(draft->terms.inputs.empty());
-  request.like = "ctr-1";
-  EXPECT_THAT(PlanDraft(term, request, {}), FailsWith(Code::kConflict, "predecessor"));
-}
-
 }  // namespace
 }  // namespace sheaf

@@ -190,7 +190,6 @@ class Leader::Impl {
     if (const Uid founding = proof_.AwaitedFounding(); !founding.empty())
       return {Code::kNotLeader, DescribeUnfounded(founding)};
     View view = MakeView(*term_.in_force, request);
-    SHEAF_TRY(request.CheckLevel(view.NeededLevel()));
     GetViewReply answer{.is_outranked = request.IsNewerThan(view.revision, view.mark())};
     if (request.IsOlderThan(view)) answer.view = std::move(view);
     reply(Encode(answer));

@@ -108,7 +108,9 @@ std::optional<std::string> DescribeLaggards(const Term& term) {
 void UpgradeStored(Catalog& catalog) {
   MarkRollbacks(catalog);
   ListServed(catalog);
-  if (catalog.level < kLowestServerLevel) RecoverGuardOnDeltas(catalog);
+  if (catalog.level <= 2) RecoverGuardOnDeltas(catalog);
+  // No server below it is admitted.
+  catalog.level = std::max(catalog.level, kLowestLevel);
 }
 
 }  // namespace sheaf

@@ -31,8 +31,10 @@ class Levels : public ::testing::Test, protected TestCluster {
     Run(2s);
     Catalog catalog = Saved();
     catalog.level = level;
-    for (auto& [name, node] : nodes)
-      node.level = node.known.level = node.stored.level = node.witnessed.level = level;
+    for (auto& [name, node] : nodes) {
+      node.level = kLowestLevel;
+      node.known.level = node.stored.level = node.witnessed.level = level;
+    }
     etcd.Restore({});
     CatalogStore older = *CatalogStore::Campaign(etcd, "older");
     ASSERT_TRUE(older.Save({catalog.stamp.revision.epoch, std::make_shared<const Catalog>(catalog)}).ok());
@@ -50,8 +52,8 @@ class Levels : public ::testing::Test, protected TestCluster {
   uint32_t LevelInEtcd() { return Decode<Levelled>(AsBytes((*etcd.Get("/sheaf/catalog"))->value))->level; }
 
   void ExpectHeldBack(const std::string& advice) {
-    EXPECT_EQ(Saved().level, kLowestServerLevel);
-    EXPECT_EQ(LevelInEtcd(), kLowestServerLevel);
+    EXPECT_EQ(Saved().level, kLowestLevel);
+    EXPECT_EQ(LevelInEtcd(), kLowestLevel);
     EXPECT_THAT(GetStatus().warnings, Contains(EndsWith(advice)));
   }
 
@@ -65,14 +67,14 @@ class Levels : public ::testing::Test, protected TestCluster {
 
 TEST_F(Levels, ANewClusterIsAtTheHighestAndRefusesAnOlderNode) {
   EXPECT_EQ(Saved().level, kHighestLevel);
-  AddNode("late").level = kLowestServerLevel;
+  AddNode("late").level = kLowestLevel;
   Run(1s);
   EXPECT_THAT(GetStatus().recovery.foreign, SizeIs(1));
   EXPECT_FALSE(Saved().members.contains("late"));
 }
 
 TEST_F(Levels, TheCatalogWaitsForEveryNodeEvenIfItIsAway) {
-  GoBackToLevel(kLowestServerLevel);
+  GoBackToLevel(kLowestLevel);
   ExpectHeldBack("upgrade s0r0, s0r1, s0r2, spare");
   nodes["spare"].running = false;
   UpgradeNodes();
@@ -82,15 +84,15 @@ TEST_F(Levels, TheCatalogWaitsForEveryNodeEvenIfItIsAway) {
 }
 
 TEST_F(Levels, ItWaitsForEveryRouter) {
-  GoBackToLevel(kLowestServerLevel);
+  GoBackToLevel(kLowestLevel);
   const auto beat = [&](uint32_t level) {
     const RouterHeartbeat heartbeat{.router = {"router", "router:1", ""}, .level = level};
     leader().Handle(kRouterHeartbeat, Encode(heartbeat), now, [](const Result<Bytes>&) {});
   };
-  beat(kLowestServerLevel);
+  beat(kLowestLevel);
   UpgradeNodes();
   ExpectHeldBack("start or forget router");
-  beat(kLowestServerLevel);
+  beat(kLowestLevel);
   Run(1s);
   ExpectHeldBack("upgrade router");
   beat(kHighestLevel);
@@ -98,21 +100,12 @@ TEST_F(Levels, ItWaitsForEveryRouter) {
 }
 
 TEST_F(Levels, ItWaitsForEveryRunningController) {
-  GoBackToLevel(kLowestServerLevel);
-  leader().OnControllers({{.name = "standby", .level = kLowestServerLevel}});
+  GoBackToLevel(kLowestLevel);
+  leader().OnControllers({{.name = "standby", .level = kLowestLevel}});
   UpgradeNodes();
   ExpectHeldBack("upgrade standby");
   leader().OnControllers({{.name = "standby", .level = kHighestLevel}});
   ExpectUpgraded();
-}
-
-TEST_F(Levels, RowwiseTablesWaitUntilEveryServerCanDecodeThem) {
-  GoBackToLevel(kLowestServerLevel);
-  BeginDraft request = Replace("two", {"packed"});
-  request.tables[0].shape = {4, ElementType::kInt4Rowwise};
-  EXPECT_THAT(Publish(request).status().message(), HasSubstr("a table of int4_rowwise must wait"));
-  UpgradeNodes();
-  EXPECT_TRUE(Publish(request).ok());
 }
 
 TEST_F(Levels, ACommandThatNeedsTheLevelNamesWhoHoldsItBack) {
@@ -124,14 +117,14 @@ TEST_F(Levels, ACommandThatNeedsTheLevelNamesWhoHoldsItBack) {
   EXPECT_EQ(DescribeLaggards(term), "the upgrade is not finished; upgrade standby");
 }
 
-TEST_F(Levels, EtcdShutsOutControllersOfLevel2WhateverTheCatalogsLevel) {
+TEST_F(Levels, ACatalogOfALevelThatIsNotAdmittedRisesToTheLowestAtOnce) {
   GoBackToLevel(2);
-  EXPECT_EQ(Saved().level, 2U);
-  EXPECT_EQ(LevelInEtcd(), kLowestServerLevel);
+  EXPECT_EQ(Saved().level, kLowestLevel);
+  EXPECT_EQ(LevelInEtcd(), kLowestLevel);
 }
 
 TEST_F(Levels, ACancelStillStopsALateRequestIfEtcdIsLostDuringAnUpgrade) {
-  GoBackToLevel(kLowestServerLevel);
+  GoBackToLevel(kLowestLevel);
   BeginDraft late = Replace("two");
   late.attempt = {7, 7};
   const DraftRef draft = *Write(late);

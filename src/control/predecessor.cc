@@ -4,8 +4,6 @@
 #include <ranges>
 #include <utility>
 
-#include "control/levels.h"
-
 namespace sheaf {
 namespace {
 
@@ -54,13 +52,11 @@ std::string DefaultPredecessor(const Catalog& catalog, const std::string& model,
 Result<std::string> ChoosePredecessor(const Term& term, const BeginDraft& request, const ModelScope& scope) {
   const Catalog& catalog = term.catalog;
   const bool is_needed = request.kind == DraftKind::kPublish && AddsTable(catalog, request);
-  Status upgraded = CheckUpgraded(term, "naming a predecessor");
   if (request.like.empty())
-    return is_needed && upgraded.ok() ? DefaultPredecessor(catalog, request.model, scope) : std::string();
+    return is_needed ? DefaultPredecessor(catalog, request.model, scope) : std::string();
   SHEAF_TRY(ValidateModelName(request.like).Within("the predecessor"));
   SHEAF_TRY(scope.Check(request.like).Within(Cat("the predecessor, ", request.like)));
   if (!is_needed) return std::string();
-  if (!upgraded.ok()) return upgraded;
   if (VersionToInherit(catalog, request.like) == nullptr)
     return Error(Code::kNotFound, "the predecessor, ", request.like, ", is not a model with a version");
   return request.like;

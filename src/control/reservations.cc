@@ -2,7 +2,6 @@
 
 #include "control/health.h"
 #include "control/history.h"
-#include "control/levels.h"
 
 namespace sheaf {
 namespace {
@@ -14,7 +13,6 @@ bool MayHaveStoppedUnseen(const Fleet& fleet, const std::string& name, Time rele
 Status CheckMayReserve(const Term& term, const ReserveStop& request,
                        std::map<std::string, std::string> held) {
   SHEAF_TRY(CheckReservedTime(request.lasts));
-  SHEAF_TRY(CheckUpgraded(term, "reserving nodes"));
   std::erase_if(held, [&](const auto& node) {
     return node.second == request.holder && Lists(request.nodes, node.first);
   });

@@ -124,13 +124,5 @@ TEST(Reservations, AThirdOf540NodesCanBeReservedAndRestartedAtATime) {
   }
 }
 
-TEST(Reservations, NoneIsMadeWhileAnOlderServerCouldDropIt) {
-  TestCluster cluster;
-  cluster.nodes.at("s1r2").level = kLowestServerLevel;
-  ASSERT_THAT(cluster.Publish(TestCluster::Replace("one")), IsVersion(1));
-  EXPECT_THAT(cluster.Call<Empty>(kReserveStop, ReserveStop{"kernel", {"s0r0"}, 60s}),
-              FailsWith(Code::kConflict, "upgrade s1r2"));
-}
-
 }  // namespace
 }  // namespace sheaf

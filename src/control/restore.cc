@@ -1,18 +1,14 @@
 #include "control/restore.h"
 
 #include "control/history.h"
-#include "control/levels.h"
 #include "control/numbering.h"
 #include "control/recovery.h"
 
 namespace sheaf {
 
-Status AwaitRestore(Term& term) {
-  SHEAF_TRY(CheckUpgraded(term, "a restore"));
+void AwaitRestore(Term& term) {
   Catalog& catalog = term.catalog;
   if (catalog.awaited_founding.empty()) catalog.awaited_founding = Uid::New(term.random);
-  catalog.level = kHighestLevel;  // An older leader would take any node's catalog.
-  return {};
 }
 
 void FinishRestore(Term& term, const Catalog& found, Catalog& catalog) {

@@ -12,7 +12,7 @@
 namespace sheaf {
 
 // For the blank term.catalog. A repeat keeps the founding.
-Status AwaitRestore(Term& term);
+void AwaitRestore(Term& term);
 
 // For the first save of a catalog that is just_restored, and was `found` so. The lost history may have ended
 // its drafts, given its next numbers and changed any table.

@@ -11,13 +11,11 @@ constexpr size_t kPiecesInRequest = 24;
 EncodedView::EncodedView(const View& view)
     : encoded_(EncodeOutlined(view)),
       whole_reply_(Encode(GetViewReply{view})),
-      request_(GetViewRequest::Knowing(view)),
-      needed_level_(view.NeededLevel()) {
+      request_(GetViewRequest::Knowing(view)) {
   request_.base = encoded_.outline.Coarse(kPiecesInRequest);
 }
 
 Result<Bytes> EncodedView::Answer(const GetViewRequest& request, CutOverTimes cut_overs) const {
-  SHEAF_TRY(request.CheckLevel(needed_level_));
   // A reader with no base has no version to switch from.
   if (!request.base || request.base->pieces.size() > kPiecesInRequest) return whole_reply_;
   if (request.base->pieces.empty() && cut_overs.empty()) return whole_reply_;

@@ -23,7 +23,6 @@ class EncodedView {
   Outlined encoded_;
   Bytes whole_reply_;
   GetViewRequest request_;
-  uint32_t needed_level_;
 };
 
 }  // namespace sheaf

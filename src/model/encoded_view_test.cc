@@ -46,15 +46,5 @@ TEST(EncodedView, AReaderWithNoViewGetsAWholeOneAndAPatchFitsOnlyItsBase) {
   EXPECT_FALSE(EncodedView(ViewOf(60, 1, 3)).Complete(*Decode<GetViewReply>(reply)).ok());
 }
 
-TEST(EncodedView, AnOlderReaderIsToldWhyItCannotHaveQuantisedRows) {
-  const GetViewRequest older = *Decode<GetViewRequest>(Encode(Empty()));
-  const GetViewRequest own = *Decode<GetViewRequest>(Encode(GetViewRequest()));
-  View view = ViewOf(1, 1, 2);
-  EXPECT_TRUE(EncodedView(view).Answer(older).ok());
-  view.versions[0].manifest.tables[3].shape.type = ElementType::kInt8Rowwise;
-  EXPECT_TRUE(EncodedView(view).Answer(older).status().message().ends_with("upgrade it"));
-  EXPECT_TRUE(EncodedView(view).Answer(own).ok());
-}
-
 }  // namespace
 }  // namespace sheaf

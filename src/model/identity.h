@@ -12,10 +12,8 @@
 namespace sheaf {
 
 // A level numbers the protocol and the stored records together. Peers talk if their ranges overlap.
-inline constexpr uint32_t kLowestLevel = 2;
-// Servers talk to no server below this. Clients may be older.
-inline constexpr uint32_t kLowestServerLevel = 3;
-inline constexpr uint32_t kHighestLevel = 4;
+inline constexpr uint32_t kLowestLevel = 4;
+inline constexpr uint32_t kHighestLevel = 5;
 
 struct ClusterId {
   std::string name;  // from the configuration or the certificate; a client with TLS may have none

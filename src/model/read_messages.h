@@ -59,14 +59,6 @@ struct GetViewRequest {
     return scope.Check(lists_models ? "*" : model);
   }
 
-  // Takes View::NeededLevel(). The sender would only call such a view malformed.
-  Status CheckLevel(uint32_t needed) const {
-    if (senders_level >= needed) return {};
-    // The one code at which an older client stops trying, and shows the message.
-    return Error(Code::kPermissionDenied, "model ", model,
-                 " has a version with quantised rows, which this client's release cannot read: upgrade it");
-  }
-
   bool IsOlderThan(const View& view) const { return IsOlderThan(view.revision, view.mark()); }
   // Versions come first: if etcd is lost before the nodes have stored an epoch, a later leader may have a
   // lower one.
@@ -126,7 +118,7 @@ struct Vitals {
   uint64_t seen_by_readers = 0;       // the highest version that a caller has had in a view of `seen_in`
   Uid seen_in;                        // a founding
   uint64_t named_by_readers = 0;      // the highest that a caller has named with no founding, as gRPC's do
-  std::set<uint64_t> unused;          // keeps the place of a field that level 3 sends
+  std::set<uint64_t> unused;          // keeps the place of a former field
   uint64_t named_skipped = 0;         // the highest of Catalog::Skipped() that a caller has seen or named
   uint16_t past_second_ms = 0;        // what its clock shows beyond `unix_s`
   SHEAF_FIELDS(unix_s, troubles, uptime, seen_by_readers, seen_in, named_by_readers, unused, named_skipped,
@@ -158,13 +150,13 @@ struct RouterHeartbeat {
   uint64_t p50_us = 0;
   uint64_t p99_us = 0;
   Vitals vitals;
-  uint64_t filled = 0;                  // as in RouterState
-  std::set<uint32_t> read_models;       // the serials of those read in the last minute, but for the default
-  Revision revision;                    // as in RouterState
-  uint64_t process = 0;                 // as in RouterState
-  uint32_t level = kLowestServerLevel;  // its highest
-  uint32_t clients = 0;                 // as ClientCount gives it
-  uint64_t usable_memory = 0;           // in bytes; 0 if unknown
+  uint64_t filled = 0;             // as in RouterState
+  std::set<uint32_t> read_models;  // the serials of those read in the last minute, but for the default
+  Revision revision;               // as in RouterState
+  uint64_t process = 0;            // as in RouterState
+  uint32_t level = kLowestLevel;   // its highest
+  uint32_t clients = 0;            // as ClientCount gives it
+  uint64_t usable_memory = 0;      // in bytes; 0 if unknown
   SHEAF_FIELDS(router, version, requests_per_s, p50_us, p99_us, vitals, filled, read_models, revision,
                process, level, clients, usable_memory)
 };

@@ -1,5 +1,4 @@
-// The refusals of a shard call that a reader acts on. Readers below level 4 know them by their texts, so
-// those must not change.
+// The refusals of a shard call that a reader acts on.
 #pragma once
 
 #include <string_view>
@@ -24,11 +23,6 @@ inline bool IsOverLimit(const Status& status) { return status.reason() == Reason
 // top of the four bits.
 inline constexpr Reason kShardIsSilent{15};        // kDeadlineExceeded: its replicas are not merely late
 inline constexpr Reason kShardIsBeingDialled{14};  // kUnavailable: for the first time
-
-// Peers below this level neither send a Reason nor expect one.
-inline constexpr uint32_t kFirstLevelWithReasons = 4;
-// What such a server meant by its refusal.
-Reason ReasonOfOlderServer(Code code, std::string_view message);
 
 // Whether a refusal outranks the word of a server that is cut off. Merely lacking a copy does not.
 bool TellsOfRemoval(const Status& refusal, Health refuser);

@@ -84,7 +84,7 @@ struct ReplyDelays {
 
 // Whether a server under lease confirmed the version of a reply.
 enum class Confirmation : uint32_t {
-  kByHealth = 0,  // from a shard node, or a router of level 3
+  kByHealth = 0,  // from a shard node
   kConfirmed = 1,
   kInDoubt = 2,
 };
@@ -107,7 +107,7 @@ struct ShardReplyHeader {
   uint32_t waited_us = 0;       // a shard node's: how long the call was in its queue
   uint32_t crowded = 0;         // likewise: 1 if callers should spread over the replicas (see LoadMeter)
   RouterDelays router;
-  Confirmation confirmation = Confirmation::kByHealth;  // not a flag, which readers of level 3 would refuse
+  Confirmation confirmation = Confirmation::kByHealth;
   uint32_t grace_ms = 0;  // roughly until readers switch to `newest_version`; its view says exactly
   std::array<uint32_t, 2> unused{};
 

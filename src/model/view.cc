@@ -83,17 +83,6 @@ View View::OfAbsentModel(std::string name) const {
   return view;
 }
 
-uint32_t View::NeededLevel() const {
-  constexpr uint32_t kRowwiseLevel = 4;
-  const auto has_rowwise = [](const VersionView& version) {
-    return std::ranges::any_of(version.manifest.tables,
-                               [](const TableEntry& table) { return IsRowwise(table.shape.type); });
-  };
-  const bool any = std::ranges::any_of(versions, has_rowwise) || std::ranges::any_of(held, has_rowwise) ||
-                   (coming && has_rowwise(*coming));
-  return any ? kRowwiseLevel : kLowestLevel;
-}
-
 Status View::Validate() const {
   uint64_t previous = 0;
   for (const VersionView& version : versions)

@@ -94,8 +94,6 @@ struct View {
   void HideOtherModels();
   // What the same catalog shows of a model that does not exist.
   View OfAbsentModel(std::string name) const;
-  // The lowest level whose readers can decode it.
-  uint32_t NeededLevel() const;
   Status Validate() const;
   bool operator==(const View&) const = default;
 };

@@ -8,7 +8,6 @@
 #include <cerrno>
 
 #include "base/status.h"
-#include "model/refusals.h"
 #include "net/dialler.h"
 #include "net/keyring.h"
 #include "net/tls_stream.h"
@@ -202,8 +201,6 @@ Status Connection::Deliver() {
     }
     SHEAF_TRY(Reconsider());
     frame->arrived = arrived_;
-    if (frame->header.code != Code::kOk && !peer_knows_reasons_)
-      frame->reason = ReasonOfOlderServer(frame->header.code, AsText(frame->payload));
     handlers_.on_frame(*this, std::move(*frame));
   }
   return {};
@@ -326,8 +323,7 @@ void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code
 
 void Connection::SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off) {
   SHEAF_CHECK(!error.ok());
-  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code(), was_cut_off,
-       peer_knows_reasons_ ? error.reason() : Reason::kNone);
+  Send(type, call, Bytes::Copy(AsBytes(error.message())), error.code(), was_cut_off, error.reason());
 }
 
 void Connection::Transmit(const FrameHeader& header, const Bytes& payload) try {

@@ -218,7 +218,6 @@ class Connection final : public EventLoop::Watcher,
   uint32_t events_ = 0;
   std::vector<Outgoing> early_;  // sent before the connection opened
   std::deque<Bytes> unsent_;
-  std::atomic<bool> peer_knows_reasons_ = false;
   std::atomic<bool> paused_ = false;
   std::atomic<size_t> unsent_bytes_ = 0;
   // Every call touches these, so they lie together.

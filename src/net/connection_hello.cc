@@ -3,7 +3,6 @@
 
 #include "base/log.h"
 #include "base/status.h"
-#include "model/refusals.h"
 #include "net/connection.h"
 
 namespace sheaf {
@@ -57,7 +56,6 @@ Status Connection::OnHello(const Frame& frame) {
   {
     const std::lock_guard lock(mutex_);
     peer_ = std::move(peer);
-    peer_knows_reasons_ = peer_.highest_level >= kFirstLevelWithReasons;
   }
   if (open_) return {};
   SHEAF_TRY(TakePlace());

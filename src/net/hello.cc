@@ -48,10 +48,9 @@ std::optional<Refusal> CheckHello(const Hello& own, const Hello& peer, uint32_t 
   if (own.highest_level < peer.lowest_level || peer.highest_level < own.lowest_level) {
     return Refusal{kOtherLevel, peer, Cat(Levels(peer), ", but ", Levels(own), ": upgrade the older one")};
   }
-  const uint32_t needed = std::max(kLowestServerLevel, peer.role == Role::kController ? catalog_level : 0);
-  if (peer.role != Role::kClient && peer.highest_level < needed) {
+  if (peer.role == Role::kController && peer.highest_level < catalog_level) {
     return Refusal{kOtherLevel, peer,
-                   Cat(Levels(peer), ", and ", own.Who(), " needs servers of level ", needed,
+                   Cat(Levels(peer), ", and ", own.Who(), " needs controllers of level ", catalog_level,
                        ": upgrade it, as the changelog says")};
   }
   if (own.cluster.Contradicts(peer.cluster)) {

@@ -223,53 +223,49 @@ TEST_F(HelloTest, ACallerWithNoHelloIsToldWhyItIsRefused) {
   EXPECT_EQ(served_, 0);
 }
 
-TEST_F(HelloTest, AClientOfLevel2IsAdmittedButNoServer) {
-  for (const Role role : {Role::kShard, Role::kRouter, Role::kController}) {
-    const Hello old{.highest_level = 2, .role = role, .name = "old"};
-    EXPECT_THAT(RefusalOf(old).why, HasSubstr("needs servers of level 3"));
+TEST_F(HelloTest, TheLastReleaseIsAdmittedAndNoLevelBeforeIt) {
+  constexpr std::array kRoles{Role::kClient, Role::kShard, Role::kRouter, Role::kController};
+  for (const Role role : kRoles) {
+    const Hello old{.lowest_level = 2, .highest_level = 3, .role = role, .name = "old"};
+    EXPECT_THAT(RefusalOf(old).why, HasSubstr("upgrade the older one"));
     Server server(loop_, Security::Insecure(old));
     ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
     EXPECT_THAT(BlockingRpc(node_).Call(server.address(), kWork, {}, kPatience).status().message(),
-                HasSubstr("needs servers of level 3"));
+                HasSubstr("upgrade the older one"));
   }
-  EXPECT_TRUE(BlockingRpc(Security::Insecure({.highest_level = 2}))
-                  .Call(server_.address(), kLearn, {}, kPatience)
-                  .ok());
+  for (const Role role : kRoles) {
+    const Hello last{.lowest_level = 2, .highest_level = 4, .role = role, .name = "last"};
+    EXPECT_TRUE(BlockingRpc(Security::Insecure(last)).Call(server_.address(), kLearn, {}, kPatience).ok());
+  }
 }
 
 TEST_F(HelloTest, AControllerBelowTheCatalogsLevelIsRefusedEvenOnAnOpenConnection) {
-  BlockingRpc controller(Security::Insecure({.highest_level = 3, .role = Role::kController}));
-  BlockingRpc router(Security::Insecure({.highest_level = 3, .role = Role::kRouter}));
+  BlockingRpc controller(Security::Insecure({.highest_level = kLowestLevel, .role = Role::kController}));
+  BlockingRpc router(Security::Insecure({.highest_level = kLowestLevel, .role = Role::kRouter}));
   const auto is_served = [&](BlockingRpc& rpc) {
     return rpc.Call(server_.address(), kLearn, {}, kPatience).ok();
   };
   EXPECT_TRUE(is_served(controller));
   EXPECT_TRUE(is_served(router));
-  node_.identity().SetCatalogLevel(4);
+  node_.identity().SetCatalogLevel(kHighestLevel);
   EXPECT_FALSE(is_served(controller));
   EXPECT_TRUE(is_served(router));
 }
 
-// A peer of level 3 would take a reason for ill health.
-TEST_F(HelloTest, ARefusalHasItsReasonWhateverItsTextOrByItsTextFromLevel3) {
-  const auto relay = [&](const Status& refusal, uint32_t server_level, uint32_t caller_level) {
-    Server server(loop_, Security::Insecure({.highest_level = server_level, .role = Role::kShard}));
+TEST_F(HelloTest, ARefusalHasItsReasonWhateverItsText) {
+  const auto relay = [&](const Status& refusal) {
+    Server server(loop_, Security::Insecure({.role = Role::kShard}));
     server.Handle(kWork, kAnyRight,
                   [&](const Bytes&, const Responder& responder) { responder.Fail(refusal); });
     EXPECT_TRUE(server.Listen("127.0.0.1:0").ok());
-    return BlockingRpc(Security::Insecure({.highest_level = caller_level}))
-        .Call(server.address(), kWork, {}, kPatience)
-        .status()
-        .reason();
+    return BlockingRpc(Security::Insecure({})).Call(server.address(), kWork, {}, kPatience).status().reason();
   };
   for (const Status& refusal :
        {RemovedError(7), RetiredError(7, 9), UnservedModelError(), OverLimitError("a", 5)}) {
     ASSERT_NE(refusal.reason(), Reason::kNone);
     const Status only_text(refusal.code(), refusal.message());
-    EXPECT_EQ(relay(Reworded(refusal, "no"), kHighestLevel, kHighestLevel), refusal.reason());
-    EXPECT_EQ(relay(only_text, kHighestLevel, kHighestLevel), Reason::kNone);
-    EXPECT_EQ(relay(only_text, 3, kHighestLevel), refusal.reason());
-    EXPECT_EQ(relay(refusal, kHighestLevel, 3), Reason::kNone);
+    EXPECT_EQ(relay(Reworded(refusal, "no")), refusal.reason());
+    EXPECT_EQ(relay(only_text), Reason::kNone);
   }
 }
 

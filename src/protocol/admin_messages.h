@@ -201,7 +201,7 @@ struct ClusterStatus {
   // By name. This, the versions, the drafts and the history leave out models that the caller's rights do.
   std::vector<ModelStatus> models;
   uint64_t command_count = 0;       // for a CommandTicket
-  std::vector<std::string> unused;  // keeps the place of a field that level 3 sends
+  std::vector<std::string> unused;  // keeps the place of a former field
   SHEAF_FIELDS(cluster, leader, revision, version, shards, replicas, under_replicated, unavailable, nodes,
                routers, versions, drafts, history, warnings, cluster_name, recovery, models, command_count,
                unused)

@@ -100,7 +100,7 @@ NumberSet Catalog::Skipped() const {
 void Catalog::SkipTo(uint64_t number) {
   constexpr size_t kRememberedRuns = 64;
   if (skipped_to != next_number) {
-    if (IsUpgraded()) skipped_earlier = Skipped();
+    skipped_earlier = Skipped();
     if (skipped_earlier.runs.size() > kRememberedRuns)
       skipped_earlier.runs.erase(skipped_earlier.runs.begin());
     skipped_from = next_number;

@@ -369,7 +369,7 @@ struct Reservation {
 struct Catalog {
   uint32_t format = kCatalogFormat;
   // A release below it must not read the catalog, or it would drop fields. See control/levels.h.
-  uint32_t level = kLowestLevel;
+  uint32_t level = 2;  // that of a catalog which records none
   CatalogStamp stamp;
   std::string cluster_name;  // from the first leader whose configuration gave one
 
@@ -410,7 +410,7 @@ struct Catalog {
   uint64_t least_epoch = 0;             // after a restore: above any that the lost history can have reached
   std::vector<CommandRecord> commands;  // recent, oldest first
   uint64_t command_count = 0;           // of all that there have been
-  // The last run of Skipped(), from the first up to the second. Level 3 has room for no other.
+  // The last run of Skipped(), from the first up to the second.
   uint64_t skipped_from = 0;
   uint64_t skipped_to = 0;
   // These three are a restore's (control/restore.h).

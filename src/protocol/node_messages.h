@@ -170,9 +170,9 @@ struct Heartbeat {
   Status disk_failure;  // ok unless the disk is full, failing or stuck
   Duration disk_failing_for{};
 
-  uint64_t hold_after = 0;              // as it was last told
-  uint32_t level = kLowestServerLevel;  // the highest of a catalog that it can read
-  bool unused_flag = false;             // keeps the place of a field that level 3 sends
+  uint64_t hold_after = 0;        // as it was last told
+  uint32_t level = kLowestLevel;  // the highest of a catalog that it can read
+  bool unused_flag = false;       // keeps the place of a former field
   // The parts of rebalances that it has failed to send several times, with the last error.
   std::vector<DraftReport> failed_sends;
   std::vector<std::string> unused_list;  // as `unused_flag`

@@ -1,5 +1,7 @@
 #include "protocol/restored_catalog.h"
 
+#include <algorithm>
+
 #include "protocol/admin_messages.h"
 
 namespace sheaf {
@@ -26,7 +28,7 @@ Status Refound(Catalog& catalog, const Uid& founding, RestoreKind kind) {
   }
   catalog.stamp.cluster = founding;
   catalog.just_restored = true;
-  catalog.level = kHighestLevel;  // An older release would drop those two fields.
+  catalog.level = std::max(catalog.level, kLowestLevel);  // An older release would drop those two fields.
   return {};
 }
 

@@ -311,18 +311,13 @@ void CopyFetch::OnChunk(const FetchSchedule::Request& request, Result<ScanChunk>
   uint64_t bytes = 0;
   for (const RecordBatch& batch : chunk->batches) bytes += SizeOf(batch);
   next_request_at_ += context_.options.BulkTime(bytes);
-  // Asked past the end, a peer of level 3 begins again.
-  const bool is_past_end =
-      !chunk->done && chunk->next.position != (request.piece + 1) * scans_[request.table].step;
-  if (!schedule_->OnReply(request, chunk->done || is_past_end, now)) return Advance();
-  if (!is_past_end) {
-    ShardMetrics::Get().repair_bytes.Add(bytes);
-    fetched_bytes_ += bytes;
-    advanced_ = true;
-    advanced_at_ = now;
-    pieces_held_ += chunk->batches.size();
-    std::ranges::move(chunk->batches, std::back_inserter(arrived_));
-  }
+  if (!schedule_->OnReply(request, chunk->done, now)) return Advance();
+  ShardMetrics::Get().repair_bytes.Add(bytes);
+  fetched_bytes_ += bytes;
+  advanced_ = true;
+  advanced_at_ = now;
+  pieces_held_ += chunk->batches.size();
+  std::ranges::move(chunk->batches, std::back_inserter(arrived_));
   const bool is_kept = request.piece > 0 || !chunk->done || !scans_[request.table].pieces;
   if (schedule_->IsComplete(request.table) && is_kept) EndScan(request.table);
   Advance();

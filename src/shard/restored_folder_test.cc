@@ -53,7 +53,7 @@ class RestoredFolder : public ::testing::Test {
       EXPECT_EQ(catalog.stamp.cluster, kChild);
       EXPECT_EQ(catalog.stamp.published, 2U);
       EXPECT_THAT(catalog.ancestors, ElementsAre(parent()));
-      EXPECT_TRUE(catalog.just_restored && catalog.IsUpgraded());
+      EXPECT_TRUE(catalog.just_restored && catalog.level >= kLowestLevel);
     }
     EXPECT_EQ(*ReadFolderMark(env), kChild);
   }

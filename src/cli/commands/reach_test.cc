@@ -10,7 +10,7 @@ namespace {
 using testing::HasSubstr;
 
 TEST(Reach, ALeaderOfAnOlderLevelIsNamed) {
-  for (const uint32_t level : {kLowestServerLevel, kHighestLevel}) {
+  for (const uint32_t level : {kLowestLevel, kHighestLevel}) {
     EventLoop loop("leader");
     Server leader(loop,
                   Security::Insecure({.highest_level = level, .role = Role::kController, .name = "first"}));

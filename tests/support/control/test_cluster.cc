@@ -304,7 +304,7 @@ void TestCluster::SendHeartbeat(FakeNode& node, Heartbeat report) {
   report.leapt_unix_s = node.leapt_unix_s;
   report.has_met_heir = node.has_met_heir;
   report.session = node.session;
-  report.catching_up = node.catching_up && node.level > kLowestServerLevel;
+  report.catching_up = node.catching_up;
   if (node.last_reply.send_catalog && node.sends_catalogs) report.catalog = node.known;
   if (node.last_reply.send_witnessed && node.sends_catalogs) report.witnessed = node.witnessed;
   node.waiting = true;
