@@ -72,6 +72,7 @@ Status Validate(const SystemOptions& options) {
   }
   if (!(options.loss_percent >= 0 && options.loss_percent < 100))
     return bad("--loss-percent is from 0 to 100");
+  if (options.no_offloads && !options.mtu) return bad("--no-offloads needs --mtu");
   if (!(options.cache_factor > 0 && options.cache_factor * kLargeCacheShare <= 1))
     return bad("--cache-factor is above 0 and at most ", 1 / kLargeCacheShare);
   if (options.direct && options.routed) return bad("give --direct or --routed, not both");
@@ -104,7 +105,7 @@ Result<Layout> MakeLayout(const SystemOptions& options, const CoreList& all_core
   const auto count = [&](double share) { return static_cast<uint32_t>(std::lround(share * size(usable))); };
 
   Layout layout;
-  if (options.has_bad_network() && many_cores && options.client_cores != 0U) {
+  if (options.delay_ms > 0 && many_cores && options.client_cores != 0U) {
     layout.network_cores.assign(usable.end() - count(kDelayLineShare), usable.end());
     usable.resize(usable.size() - layout.network_cores.size());
   }

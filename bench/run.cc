@@ -116,7 +116,7 @@ class Benchmark {
         system.has_bad_network() || std::ranges::any_of(FullFaults(), &FaultSpec::needs_network);
     if (system.cluster.empty()) {
       if (const Status entered = EnterPrivateNetwork(); !entered.ok() && needs_network) {
-        return entered.Within("network faults, --delay-ms and --loss-percent need a network of their own");
+        return entered.Within("network faults, delay, loss and --mtu need a network of their own");
       }
       SHEAF_ASSIGN(folder_, WorkFolder::Create(options_.work_parent.empty() ? DefaultWorkParent()
                                                                             : options_.work_parent));
@@ -134,6 +134,8 @@ class Benchmark {
       SHEAF_ASSIGN(network_, NetworkFaults::Start(NetworkFaults::Divert::kNamedProcesses,
                                                   std::min(cores, kMostDelayThreads)));
     }
+    if (system.mtu) SHEAF_TRY(SetLoopback(*system.mtu, !system.no_offloads));
+    if (system.block_udp) SHEAF_TRY(network_->Add("block UDP", {{.drop_share = 1, .only_datagrams = true}}));
     FlushToDisk(workload_.dir());
     SHEAF_ASSIGN(growth_, TraceGrowth::For(workload_, options_.seed.value_or(RandomSeed())));
     return {};

@@ -292,7 +292,7 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
   SHEAF_ASSIGN(session->clients_,
                options.processes ? StartRankerProcesses(spec, workload) : ConnectClients(spec));
   if (options.is_sheaf() && !options.loaded && !options.no_rebalance) SHEAF_TRY(session->Rebalance(rate));
-  if (options.has_bad_network()) {
+  if (options.delay_ms > 0 || options.loss_percent > 0) {
     const auto delay =
         std::chrono::duration_cast<std::chrono::microseconds>(FromSeconds(options.delay_ms / 1000));
     SHEAF_TRY(network->Add(kDelayRule, {{.drop_share = options.loss_percent / 100, .delay = delay}}));
@@ -412,6 +412,8 @@ std::map<std::string, std::string> Session::DescribeSetup() const {
   if (cluster_ && options_.no_rebalance) setup["plan"] = "first";
   if (cluster_ && options_.cache_factor != 1) setup["cache_factor"] = Cat(options_.cache_factor);
   if (options_.loss_percent > 0) setup["loss"] = Cat(options_.loss_percent, '%');
+  if (options_.block_udp) setup["udp"] = "blocked";
+  if (options_.mtu) setup["mtu"] = Cat(*options_.mtu, options_.no_offloads ? ", no offloads" : "");
   return setup;
 }
 

@@ -208,6 +208,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [sanitizers](sanitizers.md) | 2027-01-05 | ThreadSanitizer ignores gRPC by thread. | `scripts/sanitized.sh` | Stands |
 | [a-shorter-ci](a-shorter-ci.md) | 2027-01-08 | Tests are scheduled one by one, beside the builds. | `.ci/run` | Stands |
 | [network-faults](network-faults.md) | 2027-01-05 | Faults hit all sockets of a process. | `bench/faults` | Stands, but netfilter's queue replaced the TUN device |
+| [faults-for-datagrams](faults-for-datagrams.md) | 2027-01-10 | A datagram is diverted unless both of its ports are bystanders', and its owner is found when it is judged. | `bench/faults/udp_owners.h` | Stands |
 | [local-cluster-processes](local-cluster-processes.md) | 2027-01-05 | Locks, not pid files, say who is running. | `src/cluster` | Stands |
 | [a-fair-benchmark](a-fair-benchmark.md) | 2027-01-07 | The benchmark runs quiet rankers, on a trace that grows. | `bench` | Stands |
 | [benchmark-harness](benchmark-harness.md) | 2027-01-05 | Answers are checked afterwards, by digest. | `bench` | Stands, with [other pacing](a-fair-benchmark.md) |

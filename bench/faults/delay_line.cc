@@ -58,7 +58,7 @@ std::string DelayLine::DivertOpening() { return "goto " + ChainOf(kOpeningsQueue
 
 std::string DelayLine::Divert() const {
   const auto queues = static_cast<uint32_t>(threads_.size() - 1);
-  std::string statement = Cat("jhash tcp sport . tcp dport mod ", queues, " vmap {");
+  std::string statement = Cat("jhash th sport . th dport mod ", queues, " vmap {");
   for (uint32_t i = 0; i < queues; ++i) statement += Cat(' ', i, " : goto ", ChainOf(i + 1), ',');
   return statement + " }";
 }

@@ -31,7 +31,7 @@ class DelayLine {
   ~DelayLine();
 
   // The statements that end a rule of the table's prerouting hook, for TCP packets that open a connection and
-  // for any others.
+  // for any others of TCP or UDP.
   static std::string DivertOpening();
   std::string Divert() const;
 

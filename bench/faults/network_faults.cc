@@ -1,6 +1,7 @@
 #include "bench/faults/network_faults.h"
 
 #include <algorithm>
+#include <cmath>
 #include <csignal>
 #include <random>
 #include <ranges>
@@ -23,6 +24,16 @@ std::string DivertSocket(PortPair end) {
 }
 
 bool IsGeneral(const PacketRule& rule) { return rule.from == kAny && rule.to == kAny; }
+
+bool IsGeneralDelay(const PacketRule& rule) { return IsGeneral(rule) && rule.delay.count() > 0; }
+
+std::string LoseInKernel(const PacketRule& rule) {
+  constexpr int64_t kParts = 1'000'000'000;
+  const int64_t lost = std::llround(rule.drop_share * kParts);
+  if (lost == 0) return "";
+  return Cat("add rule ip sheaf divert meta l4proto ", rule.only_datagrams ? "udp" : "{ tcp, udp }",
+             " numgen random mod ", kParts, " <= ", lost - 1, " drop;");
+}
 
 bool Chance(double share) {
   thread_local std::mt19937_64 random{std::random_device{}()};
@@ -82,9 +93,11 @@ Status NetworkFaults::Enforce(Rules rules) {
   Duration least_delay{};
   for (const PacketRule& rule : rules | std::views::values) {
     named.insert({rule.from, rule.to});
-    if (IsGeneral(rule)) least_delay += rule.delay;
+    if (IsGeneral(rule) && !rule.only_datagrams) least_delay += rule.delay;
   }
   named.erase(kAny);
+  std::vector<uint16_t> bystanders = udp_owners_.Watch(named);
+  if (divert_ == Divert::kNamedProcesses) bystanders_ = std::move(bystanders);
   std::vector<pid_t> newcomers;
   {
     const std::lock_guard lock(mutex_);
@@ -110,16 +123,23 @@ Status NetworkFaults::WriteFilter() {
   std::string script =
       "add chain ip sheaf divert { type filter hook prerouting priority 0; }; flush chain ip sheaf divert;"
       "add set ip sheaf listeners { type inet_service; }; flush set ip sheaf listeners;"
-      "add set ip sheaf flows { type inet_service . inet_service; }; flush set ip sheaf flows;";
+      "add set ip sheaf flows { type inet_service . inet_service; }; flush set ip sheaf flows;"
+      "add set ip sheaf bystanders { type inet_service; }; flush set ip sheaf bystanders;";
   const auto divert = [&](std::string_view match) {
     script += Cat("add rule ip sheaf divert ", match, ' ', line_->Divert(), ';');
   };
   if (const std::shared_lock lock(mutex_); !rules_.empty()) {
+    for (const PacketRule& rule : rules_ | std::views::values | std::views::filter(IsGeneral))
+      script += LoseInKernel(rule);
     script +=
         Cat("add rule ip sheaf divert tcp flags & (syn | ack) == syn ", DelayLine::DivertOpening(), ';');
-    if (divert_ == Divert::kEverything || std::ranges::any_of(rules_ | std::views::values, IsGeneral)) {
-      divert("meta l4proto tcp");
-    } else {
+    if (divert_ == Divert::kEverything || std::ranges::any_of(rules_ | std::views::values, IsGeneralDelay)) {
+      divert("meta l4proto { tcp, udp }");
+    } else if (!watched_.empty()) {
+      for (const uint16_t port : bystanders_)
+        script += Cat("add element ip sheaf bystanders { ", port, " };");
+      divert("udp sport != @bystanders");
+      divert("udp dport != @bystanders");
       divert("tcp sport @listeners");
       divert("tcp dport @listeners");
       divert("tcp sport . tcp dport @flows");
@@ -156,9 +176,7 @@ void NetworkFaults::NoteNewConnection(const PacketHeader& syn) {
 
 void NetworkFaults::TakeCensus(std::set<pid_t> processes) {
   census_ = {.begun = Now(), .processes = std::move(processes)};
-  for (const pid_t pid : census_.processes) {
-    for (const uint64_t inode : SocketInodesOf(pid)) census_.owners[inode] = pid;
-  }
+  census_.owners = SocketOwners(census_.processes);
 }
 
 void NetworkFaults::NoteOwner(PortPair end, pid_t owner) {
@@ -185,12 +203,16 @@ pid_t NetworkFaults::OwnerOf(PortPair end) const {
 std::optional<std::chrono::microseconds> NetworkFaults::Judge(const PacketHeader& packet) {
   if (packet.opens_connection) NoteNewConnection(packet);
   const std::shared_lock lock(mutex_);
-  const pid_t sender = OwnerOf(packet.ports);
-  const pid_t receiver = OwnerOf(packet.ports.Reversed());
+  const auto owner_of = [&](PortPair end) {
+    return packet.is_datagram ? udp_owners_.OwnerOf(end.local, packet.taken) : OwnerOf(end);
+  };
+  const pid_t sender = owner_of(packet.ports);
+  const pid_t receiver = owner_of(packet.ports.Reversed());
   std::chrono::microseconds delay{};
   for (const PacketRule& rule : rules_ | std::views::values) {
     if ((rule.from != kAny && rule.from != sender) || (rule.to != kAny && rule.to != receiver)) continue;
-    if (Chance(rule.drop_share)) return {};
+    if (rule.only_datagrams && !packet.is_datagram) continue;
+    if (!IsGeneral(rule) && Chance(rule.drop_share)) return {};
     delay += rule.delay;
   }
   return delay;

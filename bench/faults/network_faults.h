@@ -14,7 +14,8 @@
 #include <vector>
 
 #include "bench/faults/delay_line.h"
-#include "bench/faults/tcp_sockets.h"
+#include "bench/faults/sockets.h"
+#include "bench/faults/udp_owners.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
@@ -27,19 +28,23 @@ struct PacketRule {
   pid_t to = kAnyProcess;
   double drop_share = 0;              // From 0 to 1.
   std::chrono::microseconds delay{};  // The delays of all matching rules add up.
+  bool only_datagrams = false;        // TCP is spared, as by a firewall that passes nothing else.
 };
 
 // Rules under which everything that a process sends or is sent vanishes.
 std::vector<PacketRule> Isolation(pid_t pid);
 
-// Drops and delays the TCP traffic of chosen processes from outside, in a private network namespace. Needs
-// root and the `nft` program. Thread-safe.
+// Drops and delays the TCP and UDP traffic of chosen processes from outside, in a private network namespace.
+// Needs root and the `nft` program. Thread-safe.
 //
 // While a rule names a process, a packet filter diverts its connections to a DelayLine, together with every
 // packet that opens a connection, so that the process's new connections are recognised before they carry
-// anything. With no rule nothing is diverted.
+// anything. So is every datagram, unless both of its ports were other processes' when the rules last changed.
+// With no rule nothing is diverted. The kernel itself loses the packets of a rule that names no process, so
+// that costs nothing at any rate.
 //
-// Connections are told apart by their ports, and must be IPv4.
+// Sockets are told apart by their ports, and must be IPv4. A segmented send (GSO) is lost or delayed whole,
+// unless SetLoopback has turned offloads off.
 class NetworkFaults {
  public:
   // What is diverted while there is any rule.
@@ -93,8 +98,11 @@ class NetworkFaults {
   Rules rules_;                       // Guarded by mutex_.
   std::map<PortPair, pid_t> owners_;  // The sockets of the processes in watched_. Guarded by mutex_.
   std::set<pid_t> watched_;           // Guarded by mutex_.
-  Census census_;                     // Used only by the thread that judges openings.
-  std::unique_ptr<DelayLine> line_;   // Last, so that its threads end first.
+  std::vector<uint16_t>
+      bystanders_;  // Open UDP ports that no watched process holds. Guarded by filter_mutex_.
+  UdpOwners udp_owners_;
+  Census census_;                    // Used only by the thread that judges openings.
+  std::unique_ptr<DelayLine> line_;  // Last, so that its threads end first.
 };
 
 }  // namespace sheaf

@@ -96,11 +96,13 @@ std::string AddQueueRule(uint16_t number, const std::string& table, const std::s
 
 PacketHeader ParseHeader(std::string_view packet) {
   const auto ip = ReadAt<iphdr>(packet, 0);
-  const auto tcp = ReadAt<tcphdr>(packet, size_t{ip.ihl} * 4);
+  const auto tcp = ReadAt<tcphdr>(packet, size_t{ip.ihl} * 4);  // UDP has its ports in the same place.
+  const bool is_datagram = ip.protocol == IPPROTO_UDP;
   return {.source_address = ip.saddr,
           .target_address = ip.daddr,
           .ports = {ntohs(tcp.source), ntohs(tcp.dest)},
-          .opens_connection = tcp.syn != 0 && tcp.ack == 0};
+          .is_datagram = is_datagram,
+          .opens_connection = !is_datagram && tcp.syn != 0 && tcp.ack == 0};
 }
 
 // The kernel stamps by the calendar's clock, which reads `calendar_now` at `now`, and cuts off nanoseconds.

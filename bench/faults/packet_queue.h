@@ -8,16 +8,17 @@
 
 #include "base/clock.h"
 #include "base/file.h"
-#include "bench/faults/tcp_sockets.h"
+#include "bench/faults/sockets.h"
 #include "sheaf/status.h"
 
 namespace sheaf {
 
-// An IPv4 TCP packet, as its sender sees it.
+// An IPv4 packet of TCP or UDP, as its sender sees it. A segmented send (GSO) is one packet.
 struct PacketHeader {
   uint32_t source_address = 0;  // In network byte order.
   uint32_t target_address = 0;
   PortPair ports;
+  bool is_datagram = false;
   bool opens_connection = false;  // SYN without ACK.
   Time taken;                     // From its queue, so its sockets existed by then.
 };
@@ -35,7 +36,7 @@ class PacketQueue {
   static constexpr size_t kMostPerTake = 32;
 
   // Makes the regular nftables chain `chain` of the IPv4 table `table`, which must exist with that chain
-  // empty, lead here. Only TCP may be sent down it, and only from the prerouting hook.
+  // empty, lead here. Only TCP and UDP may be sent down it, and only from the prerouting hook.
   static Result<PacketQueue> Open(uint16_t number, const std::string& table, const std::string& chain);
 
   // Readable while there are packets to Take().
@@ -46,7 +47,7 @@ class PacketQueue {
   // Each takes effect at the next Flush().
   void Pass(uint32_t id);
   void Drop(uint32_t id);
-  // The receivers' TCP runs inside this call.
+  // The receivers' TCP or UDP runs inside this call.
   void Flush();
 
  private:

@@ -13,6 +13,7 @@
 
 #include "base/file.h"
 #include "base/status.h"
+#include "base/subprocess.h"
 
 namespace sheaf {
 namespace {
@@ -46,6 +47,17 @@ Status EnterPrivateNetwork() {
 bool InPrivateNetwork() {
   const char* marked = std::getenv(kMarkerVariable);
   return marked != nullptr && *marked != '\0' && CurrentNamespace() == marked;
+}
+
+Status SetLoopback(uint32_t mtu, bool offloads) {
+  constexpr uint32_t kLeastMtu = 576, kMostMtu = 65'536, kMostSegments = 65'535;
+  if (mtu < kLeastMtu || mtu > kMostMtu)
+    return Error(Code::kInvalidArgument, "an MTU is from ", kLeastMtu, " to ", kMostMtu, " bytes");
+  if (!InPrivateNetwork())
+    return Error(Code::kPermissionDenied, "an MTU needs a network namespace of its own");
+  return RunProgram(
+             {"ip", "link", "set", "lo", "mtu", Cat(mtu), "gso_max_segs", Cat(offloads ? kMostSegments : 1)})
+      .status();
 }
 
 Status SetNetworkParameter(const std::string& name, const std::string& value) {

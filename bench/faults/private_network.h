@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "sheaf/status.h"
@@ -15,6 +16,11 @@ Status EnterPrivateNetwork();
 
 // True in a namespace that this process or an ancestor got from EnterPrivateNetwork.
 bool InPrivateNetwork();
+
+// Makes loopback like a real link. With `offloads`, a segmented send (GSO) still crosses it whole, as between
+// network cards that cut and join packets. Without, the kernel cuts it up, and each packet travels, and may
+// be lost, by itself. Needs the `ip` program, and refuses any namespace but one from EnterPrivateNetwork.
+Status SetLoopback(uint32_t mtu, bool offloads);
 
 // Sets /proc/sys/net/`name` for the caller's network namespace.
 Status SetNetworkParameter(const std::string& name, const std::string& value);

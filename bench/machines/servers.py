@@ -73,7 +73,7 @@ class Servers:
     def _isolate(self, server: Server, for_s: float) -> None:
         rules = f"""table inet isolate {{
             chain sent {{ type filter hook output priority 0; meta skgid {FIRST_GROUP + server.port} drop; }}
-            chain heard {{ type filter hook input priority 0; tcp dport {server.port} drop; }}
+            chain heard {{ type filter hook input priority 0; th dport {server.port} drop; }}
         }}"""
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         time.sleep(for_s)

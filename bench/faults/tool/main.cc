@@ -24,13 +24,15 @@ constexpr const char* kUsage = R"(usage:
   sheaf-faults serve              in such a namespace, obey the lines on standard input
 
 Each line is answered with "ok" once it is in force, or with "error: " and the cause. NAME is any word, and
-FROM and TO are process ids or "any". The end of the input lifts every fault.
+FROM and TO are process ids or "any". The end of the input lifts every fault. Faults hit TCP and UDP alike.
 
-  isolate NAME PID              lose all that the process sends or is sent
-  drop NAME FROM TO [PERCENT]   lose what FROM sends to TO
-  delay NAME FROM TO MS         delay what FROM sends to TO
-  lift NAME                     end the faults with this name
-  clear                         end every fault
+  isolate NAME PID                  lose all that the process sends or is sent
+  drop NAME FROM TO [PERCENT]       lose what FROM sends to TO
+  drop-udp NAME FROM TO [PERCENT]   the same, but TCP passes
+  delay NAME FROM TO MS             delay what FROM sends to TO
+  lift NAME                         end the faults with this name
+  clear                             end every fault
+  mtu BYTES [no-offloads]           for good; without offloads, a loss takes one packet and not a whole send
 )";
 
 template <typename Number>
@@ -55,14 +57,20 @@ Status Obey(NetworkFaults& faults, const std::vector<std::string>& words) {
     SHEAF_ASSIGN(const pid_t pid, ParsePositive<pid_t>(words[2]));
     return faults.Add(words[1], Isolation(pid));
   }
-  if (!is("drop", 4) && !is("drop", 5) && !is("delay", 5)) {
+  if (is("mtu", 2) || (is("mtu", 3) && words[2] == "no-offloads")) {
+    SHEAF_ASSIGN(const uint32_t mtu, ParsePositive<uint32_t>(words[1]));
+    return SetLoopback(mtu, /*offloads=*/words.size() == 2);
+  }
+  const bool only_datagrams = is("drop-udp", 4) || is("drop-udp", 5);
+  const bool drops = only_datagrams || is("drop", 4) || is("drop", 5);
+  if (!drops && !is("delay", 5)) {
     return Error(Code::kInvalidArgument, "not a command; run sheaf-faults with no arguments for the list");
   }
-  PacketRule rule;
+  PacketRule rule{.only_datagrams = only_datagrams};
   SHEAF_ASSIGN(rule.from, ParseProcess(words[2]));
   SHEAF_ASSIGN(rule.to, ParseProcess(words[3]));
   SHEAF_ASSIGN(const double amount, ParsePositive<double>(words.size() == 5 ? words[4] : "100"));
-  if (words[0] == "drop") {
+  if (drops) {
     rule.drop_share = amount / 100;
   } else if (amount > kMaxDelayMs) {
     return Error(Code::kInvalidArgument, "a delay is at most ", kMaxDelayMs, " ms");

@@ -1,4 +1,4 @@
-#include "bench/faults/tcp_sockets.h"
+#include "bench/faults/sockets.h"
 
 #include <arpa/inet.h>
 #include <linux/inet_diag.h>
@@ -20,10 +20,10 @@ namespace {
 
 constexpr size_t kReplyBytes = 32 << 10;
 
-inet_diag_req_v2 TcpQuery(uint8_t family) {
+inet_diag_req_v2 Query(uint8_t protocol, int family) {
   inet_diag_req_v2 query{};
-  query.sdiag_family = family;
-  query.sdiag_protocol = IPPROTO_TCP;
+  query.sdiag_family = static_cast<uint8_t>(family);
+  query.sdiag_protocol = protocol;
   query.idiag_states = ~0U;
   query.id.idiag_cookie[0] = query.id.idiag_cookie[1] = INET_DIAG_NOCOOKIE;
   return query;
@@ -76,11 +76,19 @@ std::unordered_set<uint64_t> SocketInodesOf(pid_t pid) {
   return inodes;
 }
 
+std::unordered_map<uint64_t, pid_t> SocketOwners(const std::set<pid_t>& processes) {
+  std::unordered_map<uint64_t, pid_t> owners;
+  for (const pid_t pid : processes) {
+    for (const uint64_t inode : SocketInodesOf(pid)) owners[inode] = pid;
+  }
+  return owners;
+}
+
 Result<std::vector<PortPair>> TcpSocketsOf(pid_t pid) {
   const std::unordered_set<uint64_t> inodes = SocketInodesOf(pid);
   std::vector<PortPair> sockets;
   for (const int family : {AF_INET, AF_INET6}) {
-    SHEAF_TRY(Ask(TcpQuery(static_cast<uint8_t>(family)), true, [&](const inet_diag_msg& found) {
+    SHEAF_TRY(Ask(Query(IPPROTO_TCP, family), true, [&](const inet_diag_msg& found) {
       if (inodes.contains(found.idiag_inode)) {
         sockets.push_back({ntohs(found.id.idiag_sport), ntohs(found.id.idiag_dport)});
       }
@@ -90,7 +98,7 @@ Result<std::vector<PortPair>> TcpSocketsOf(pid_t pid) {
 }
 
 std::optional<uint64_t> TcpSocketInode(uint32_t local_address, uint32_t remote_address, PortPair ports) {
-  inet_diag_req_v2 query = TcpQuery(AF_INET);
+  inet_diag_req_v2 query = Query(IPPROTO_TCP, AF_INET);
   query.id.idiag_src[0] = local_address;
   query.id.idiag_dst[0] = remote_address;
   query.id.idiag_sport = htons(ports.local);
@@ -98,6 +106,16 @@ std::optional<uint64_t> TcpSocketInode(uint32_t local_address, uint32_t remote_a
   uint64_t inode = 0;
   if (!Ask(query, false, [&](const inet_diag_msg& found) { inode = found.idiag_inode; }).ok()) return {};
   return inode;
+}
+
+Result<std::map<uint16_t, uint64_t>> UdpSocketInodes() {
+  std::map<uint16_t, uint64_t> inodes;
+  for (const int family : {AF_INET, AF_INET6}) {
+    SHEAF_TRY(Ask(Query(IPPROTO_UDP, family), true, [&](const inet_diag_msg& found) {
+      inodes[ntohs(found.id.idiag_sport)] = found.idiag_inode;
+    }));
+  }
+  return inodes;
 }
 
 }  // namespace sheaf
