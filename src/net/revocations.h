@@ -22,7 +22,9 @@ class Revocations {
   static Result<Revocations> Parse(std::string_view pem);
 
   // `serial` is a SerialOf.
-  bool Contains(std::string_view serial) const;
+  static uint64_t NameOf(std::string_view serial);
+  bool Contains(std::string_view serial) const { return Contains(NameOf(serial)); }
+  bool Contains(uint64_t name) const;
 
  private:
   bool AddList(std::string_view der);

@@ -8,24 +8,48 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "net/callers.h"
 #include "net/connection.h"
 #include "net/handshake_pacer.h"
 
 namespace sheaf {
 
-class Callers;
-
 // Every server answers this, for any right, with its metrics as Prometheus text (not encoded).
 inline constexpr uint16_t kGetMetrics = 1;
+
+// How a caller that has said `hello` appears in the server's accounts.
+Callers::Who WhoIs(const Connection& connection, const Hello& hello);
 
 // The way to answer one request, once, from any thread, at any later time. Until the last copy is gone, the
 // request counts towards its connection's back-pressure.
 class Responder {
  public:
-  Responder(Connection& connection, const Frame& request);
+  // One request, and the way by which it came. The methods are the responder's.
+  class Exchange {
+   public:
+    Exchange(Time arrival, Rights granted) : arrived(arrival), rights(granted) {}
+    Exchange(const Exchange&) = delete;
+    Exchange& operator=(const Exchange&) = delete;
+    virtual ~Exchange() = default;
 
-  void Send(const Payload& payload) const;
-  void Fail(const Status& error) const;
+    virtual void Send(const Payload& payload) const = 0;
+    virtual void Fail(const Status& error) const = 0;
+    virtual bool is_backlogged() const = 0;
+    virtual const ModelScope& models() const = 0;
+    virtual std::string Who() const = 0;
+    // It lives as long as the caller's connection.
+    virtual CallerMeter& meter() const = 0;
+    virtual const Connection* connection() const { return nullptr; }
+
+    const Time arrived;
+    const Rights rights;
+  };
+
+  Responder(Connection& connection, const Frame& request);
+  explicit Responder(std::shared_ptr<const Exchange> exchange) : exchange_(std::move(exchange)) {}
+
+  void Send(const Payload& payload) const { exchange_->Send(payload); }
+  void Fail(const Status& error) const { exchange_->Fail(error); }
   // One or the other. With TLS, bytes that nobody else holds are copied less.
   void Finish(Result<Bytes> reply) const { reply.ok() ? Send(*std::move(reply)) : Fail(reply.status()); }
   template <class Message>
@@ -40,24 +64,25 @@ class Responder {
   void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
 
   // Whether so many replies are unread that the server takes no more of the connection's requests.
-  bool is_backlogged() const;
-  Rights rights() const;
+  bool is_backlogged() const { return exchange_->is_backlogged(); }
+  Rights rights() const { return exchange_->rights; }
   // Fails if the caller's limit is 0.
   Status CheckNotBarred() const;
   // Those to which the caller's rights apply. The handler must check.
-  const ModelScope& models() const;
+  const ModelScope& models() const { return exchange_->models(); }
   // The same for all requests of one connection, and for no other that is open.
-  uint64_t connection_id() const;
+  uint64_t connection_id() const { return reinterpret_cast<uintptr_t>(&exchange_->meter()); }
   // "name@host", for the record. Any thread.
-  std::string Who() const;
+  std::string Who() const { return exchange_->Who(); }
   // Since the request reached this machine, which may be long before it was read.
   std::chrono::microseconds waited() const;
+  // Null for a read call that came in datagrams.
+  const Connection* connection() const { return exchange_->connection(); }
 
  private:
   friend class Server;
-  struct Loan;
 
-  std::shared_ptr<const Loan> loan_;
+  std::shared_ptr<const Exchange> exchange_;
 };
 
 // Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
