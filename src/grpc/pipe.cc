@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -29,40 +30,54 @@ Result<GrpcPipe> GrpcPipe::Accept(Fd socket, const Security& security) {
 }
 
 Status GrpcPipe::Receive(const std::function<Status(std::string_view)>& take) {
-  const Buffer input(open_ ? kReadBytes : kRecordBytes);
-  const ssize_t size = recv(socket_.get(), input.data(), input.size(), 0);
+  const Buffer input = records_ ? Buffer() : Buffer(open_ ? kReadBytes : kRecordBytes);
+  const std::span<std::byte> space = records_ ? records_->Space(kReadBytes) : input.span();
+  const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
+  const int error = errno;
+  if (records_) records_->Received(std::max<ssize_t>(size, 0));
+  errno = error;
   if (size == 0) return Error(Code::kUnavailable, "the caller closed the connection");
   if (size < 0) return errno == EAGAIN || errno == EINTR ? Status() : SocketError();
   if (!tls_) return take(AsText(input.Share(0, size)));
-  tls_->Feed(input.Share(0, size));
+  if (!records_) tls_->Feed(input.Share(0, size));
   const Status decrypted = Decrypt(take);
-  QueueTlsOutput();
+  Queue(tls_->TakeOutput());
+  if (records_) Queue(records_->SealAlert());
   const Status flushed = Flush();  // also an alert, which tells the caller why it is refused
   return decrypted.ok() ? flushed : decrypted;
 }
 
 Status GrpcPipe::Decrypt(const std::function<Status(std::string_view)>& take) {
   if (!open_) {
-    SHEAF_ASSIGN(open_, tls_->Handshake());
+    SHEAF_ASSIGN(const bool done, tls_->Handshake());
+    if (!done) return {};
+    SHEAF_ASSIGN(records_, tls_->TakeRecords());
+    Queue(tls_->TakeOutput());
+    open_ = true;
   }
-  const Buffer record(kRecordBytes);
-  while (open_ && tls_->readable()) {
-    SHEAF_ASSIGN(const size_t size, tls_->Read(record.span()));
+  const Buffer record(kRecordBytes + 1);
+  while (records_ ? records_->RoomToOpen() > 0 : tls_->readable()) {
+    SHEAF_ASSIGN(const size_t size, records_ ? records_->Open(record.span()) : tls_->Read(record.span()));
     if (size > 0) SHEAF_TRY(take(AsText(record.span().first(size))));
   }
   return {};
 }
 
-void GrpcPipe::QueueTlsOutput() {
-  Bytes output = tls_->TakeOutput();
+void GrpcPipe::Queue(Bytes output) {
   if (output.empty()) return;
   unsent_ = unsent_.empty() ? std::move(output) : Bytes::Copy(AsBytes(Cat(AsText(unsent_), AsText(output))));
 }
 
 Status GrpcPipe::Write(std::string_view text) {
-  if (tls_) {
-    SHEAF_TRY(tls_->Write(std::array{AsBytes(text)}));
-    QueueTlsOutput();
+  if (records_) {
+    Buffer output(records_->SealedSize(text.size()));
+    output.Resize(0);
+    if (!records_->Seal(std::array{AsBytes(text)}, output))
+      return {Code::kUnavailable, "TLS: cannot seal a record"};
+    Queue(std::move(output).Freeze());
+  } else if (tls_) {
+    SHEAF_TRY(tls_->Write(AsBytes(text)));
+    Queue(tls_->TakeOutput());
   } else {
     unsent_ = Bytes::Copy(AsBytes(text));
   }

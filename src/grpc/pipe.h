@@ -37,11 +37,12 @@ class GrpcPipe {
   GrpcPipe() = default;
 
   Status Decrypt(const std::function<Status(std::string_view)>& take);
-  void QueueTlsOutput();
+  void Queue(Bytes output);
 
   Fd socket_;
   std::shared_ptr<const Keys> keys_;  // those of its handshake
   std::unique_ptr<TlsStream> tls_;
+  std::unique_ptr<RecordLayer> records_;  // once open, unless the caller speaks TLS 1.2
   bool open_ = false;
   Bytes unsent_;
 };

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "net/dialler.h"
 #include "net/keyring.h"
+#include "net/tls_records.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -101,7 +102,7 @@ void Connection::Serve(uint32_t events) {
   }
   if ((events & (EPOLLIN | EPOLLRDHUP | EPOLLERR | EPOLLHUP)) == 0) return;
   // What was read before a pause comes first. While paused, only a broken socket has events to read.
-  if (tls_ && tls_->has_input())
+  if (records_ && records_->RoomToOpen() > 0)
     return FailUnless(paused_ && (events & (EPOLLERR | EPOLLHUP)) != 0
                           ? Error(Code::kUnavailable, "the peer has gone")
                           : Deliver());
@@ -113,17 +114,22 @@ void Connection::Serve(uint32_t events) {
 
 // One read for each turn of the loop, so that no peer can keep it from the others.
 Status Connection::Receive() try {
-  if (!tls_) {
+  if (handshaking_) {
+    const Buffer input(kHandshakeReadBytes);
+    SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
+    if (size > 0) tls_->Feed(input.Share(0, size));
+    return AdvanceHandshake();
+  }
+  if (!records_) {
     SHEAF_ASSIGN(const size_t size, ReceiveInto(reader_.Space()));
     reader_.Received(size);
     return {};
   }
-  if (!handshaking_ && IsReviewDue(loop_->turn_began())) SHEAF_TRY(ReviewCertificates());
-  const Buffer input(open_ ? kTlsReadBytes : kHandshakeReadBytes);
-  SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
-  if (size > 0) tls_->Feed(input.Share(0, size));
-  if (handshaking_) return AdvanceHandshake();
-  return {};
+  records_->PrefetchForOpening();
+  if (IsReviewDue(loop_->turn_began())) SHEAF_TRY(ReviewCertificates());
+  const Result<size_t> size = ReceiveInto(records_->Space(open_ ? kTlsReadBytes : kHandshakeReadBytes));
+  records_->Received(size.ok() ? *size : 0);
+  return size.status();
 } catch (const std::bad_alloc&) {
   return OutOfMemory();
 }
@@ -207,14 +213,16 @@ Status Connection::Deliver() {
 }
 
 Result<bool> Connection::OpenRecord() try {
-  if (!tls_ || handshaking_) return false;
-  const std::lock_guard lock(mutex_);
-  if (!tls_->readable()) return false;
-  const Result<size_t> size = tls_->Read(reader_.Space());
-  Emit(tls_->TakeOutput());
-  if (!size.ok()) return size.status();
+  const size_t room = records_ ? records_->RoomToOpen() : 0;
+  if (room == 0) return false;
+  const Result<size_t> size = records_->Open(reader_.Space(room, records_->unopened_bytes()));
+  if (!size.ok()) {
+    const std::lock_guard lock(mutex_);
+    Emit(records_->SealAlert());
+    return size.status();
+  }
   reader_.Received(*size);
-  return *size > 0;
+  return true;
 } catch (const std::bad_alloc&) {
   return OutOfMemory();
 }
@@ -313,7 +321,7 @@ void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code
   if (closed_) return;
   if (open_) {
     // Only what arrives brings a review about.
-    if (tls_ && IsReviewDue(Now()) && !JudgeCertificates(*security_.keys()).ok()) return Abort();
+    if (records_ && IsReviewDue(Now()) && !JudgeCertificates(*security_.keys()).ok()) return Abort();
     if (AnnounceChange()) Transmit(header, payload.bytes);
     return;
   }
@@ -330,22 +338,19 @@ void Connection::Transmit(const FrameHeader& header, const Bytes& payload) try {
   const auto head = std::as_bytes(std::span<const FrameHeader, 1>(&header, 1));
   const ByteSpan padding =
       std::span(kPadding).first(RoundUp(payload.size(), kFrameAlignment) - payload.size());
-  // TLS would have to copy pieces to join them.
-  const Bytes whole = payload.Between(head, padding);
-  const Bytes& body = whole.empty() ? payload : whole;
-  const std::array<ByteSpan, 3> apart = {head, body, padding};
-  const std::span<const ByteSpan> pieces =
-      whole.empty() ? std::span(apart).subspan(0) : std::span(apart).subspan(1, 1);
-  if (tls_ && !handshaking_) {
-    return tls_->Write(pieces).ok() ? Emit(tls_->TakeOutput()) : Abort();
+  const std::array<ByteSpan, 3> pieces = {head, payload, padding};
+  if (records_) {
+    Buffer output(records_->SealedSize(header.frame_bytes()));
+    output.Resize(0);
+    return records_->Seal(pieces, output) ? Emit(std::move(output).Freeze()) : Abort();
   }
   size_t written = Offer(pieces);
   for (const ByteSpan piece : pieces) {
     const size_t done = std::min(written, piece.size());
     written -= done;
     if (done == piece.size()) continue;
-    Queue(piece.data() == body.data() ? body.Slice(done, piece.size() - done)
-                                      : Bytes::Copy(piece.subspan(done)));
+    Queue(piece.data() == payload.data() ? payload.Slice(done, piece.size() - done)
+                                         : Bytes::Copy(piece.subspan(done)));
   }
   UpdateEvents();
 } catch (const std::bad_alloc&) {

@@ -20,6 +20,7 @@ namespace sheaf {
 
 class Dialler;
 class HandshakePacer;
+class RecordLayer;
 class TlsStream;
 
 // Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
@@ -200,9 +201,10 @@ class Connection final : public EventLoop::Watcher,
   // The loop's thread may read the fields below without the mutex where only it writes them.
   std::mutex mutex_;
   EventLoop* loop_;
-  Fd socket_;                       // none while dialling, and once closed
-  ConnectionQuota::Place place_;    // it ends before the socket does
-  std::unique_ptr<TlsStream> tls_;  // only the loop touches its input
+  Fd socket_;                             // none while dialling, and once closed
+  ConnectionQuota::Place place_;          // it ends before the socket does
+  std::unique_ptr<TlsStream> tls_;        // during the handshake
+  std::unique_ptr<RecordLayer> records_;  // after it; the loop receives without the mutex
   bool handshaking_ = false;
   MemoryBudget::Share share_;
   size_t awaited_bytes_ = 0;  // of a large frame that has begun to arrive

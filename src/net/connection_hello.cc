@@ -69,7 +69,7 @@ Status Connection::TakePlace() {
   Status admitted;
   if (accepted_ && peer_.role == Role::kClient) {
     admitted = quota.Admit(place_, socket_, peer_holder(), peer_host_);
-    if (!admitted.ok() && tls_ && (peer_rights() & kAdminRight) != 0 && quota.AdmitAdministrator(place_))
+    if (!admitted.ok() && keys_ && (peer_rights() & kAdminRight) != 0 && quota.AdmitAdministrator(place_))
       return {};
   } else {
     if (accepted_ && peer_.role == Role::kRouter && OwnHello().role == Role::kShard)

@@ -57,6 +57,7 @@ Status Connection::Begin(Fd socket) try {
     if (accepted_) ConnectionQuota::OfProcess().Await(place_, socket_);
     taken_at_ = Now();
     keys_ = security_.keys();
+    records_.reset();
     handshaking_ = keys_ != nullptr;
     if (!handshaking_) share_.Join(handlers_.bulk_budget);
     if (handshaking_) {
@@ -113,7 +114,7 @@ void Connection::OnEvents(uint32_t events) {
 }
 
 bool Connection::IsReviewDue(Time now) const {
-  return tls_ && (now >= review_at_.load() || time(nullptr) >= review_unix_s_);
+  return keys_ && (now >= review_at_.load() || time(nullptr) >= review_unix_s_);
 }
 
 Result<int64_t> Connection::JudgeCertificates(const Keys& latest) const try {
@@ -159,8 +160,11 @@ Status Connection::AdvanceHandshake() {
     const std::lock_guard lock(mutex_);
     Emit(tls_->TakeOutput());
     if (!done.ok() || !*done) return done.status();
-    handshaking_ = false;
     peer_grant_ = tls_->peer();
+    SHEAF_ASSIGN(records_, tls_->TakeRecords());
+    SHEAF_CHECK(records_ != nullptr);
+    tls_.reset();
+    handshaking_ = false;
     share_.Join((peer_rights() & kBulkRights) == 0 ? handlers_.budget : handlers_.bulk_budget, peer_holder(),
                 peer_host_);
   }

@@ -44,10 +44,12 @@ Status Frame::status() const {
   return header.code == Code::kOk ? Status() : Status(header.code, std::string(AsText(payload)), reason);
 }
 
-std::span<std::byte> FrameReader::Space(size_t at_least) {
+std::span<std::byte> FrameReader::Space(size_t at_least, size_t expected) {
   if (end_ + std::max<size_t>(at_least, 1) > buffer_.size() || start_ + needed_ > buffer_.size()) {
     const size_t pending = end_ - start_;
-    Buffer next(std::max({read_size_, pending + at_least, needed_ > pending ? needed_ : 2 * pending}));
+    // A frame's last piece may bring the next frame's start, which must not make it move again.
+    const size_t frame = needed_ > pending ? needed_ + (at_least > 0 ? kLongestPiece : 0) : 2 * pending;
+    Buffer next(std::max({read_size_, pending + std::max(at_least, expected), frame}));
     std::copy_n(buffer_.data() + start_, pending, next.data());
     buffer_ = std::move(next);
     start_ = 0;

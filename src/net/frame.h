@@ -68,8 +68,9 @@ class FrameReader {
  public:
   explicit FrameReader(size_t read_size = kSmallestRead) : read_size_(read_size) {}
 
-  // Where to put the stream's next bytes; never empty. Then call Received().
-  std::span<std::byte> Space(size_t at_least = 0);
+  // Where to put the stream's next bytes; never empty. Then call Received(). If they come a piece at a time,
+  // the next needs `at_least`, and those that are at hand need at most `expected` in all.
+  std::span<std::byte> Space(size_t at_least = 0, size_t expected = 0);
   void Received(size_t size);
 
   // The next frame's header, once it has arrived. kCorrupt ends the stream.
@@ -80,6 +81,7 @@ class FrameReader {
  private:
   static constexpr size_t kSmallestRead = size_t{16} << 10;
   static constexpr size_t kLargestRead = size_t{1} << 20;
+  static constexpr size_t kLongestPiece = size_t{16} << 10;  // a TLS record's
   static constexpr int kSmallReadsToShrink = 4;
 
   void Release();

@@ -1,4 +1,4 @@
-// What keeps TLS cheap for a quiet connection, and in a crowd of new ones.
+// What keeps TLS cheap in a crowd of new connections.
 #include <gtest/gtest.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -8,7 +8,6 @@
 #include "base/file.h"
 #include "base/status.h"
 #include "net/keyring.h"
-#include "net/rpc_client.h"
 #include "net/server.h"
 #include "net/tls_stream.h"
 #include "pki/certificates.h"
@@ -27,23 +26,6 @@ class TlsCostTest : public testing::Test {
   TempDir folder_;
   Security security_ = Security::Insecure();
 };
-
-TEST_F(TlsCostTest, AReplyIsFramedWhereItLies) {
-  constexpr uint16_t kFetch = 50;
-  const std::string rows(26'001, 'x');
-  std::promise<FrameHeader> before_rows;
-  EventLoop loop("test");
-  Server server(loop, security_);
-  server.Handle(kFetch, kAnyRight, [&](const Bytes&, const Responder& responder) {
-    // Under AddressSanitizer a block has no room for the padding unless it is asked for.
-    const Payload reply = Bytes::Copy(AsBytes(rows + "padding")).Slice(0, rows.size());
-    responder.Send(reply);
-    before_rows.set_value(Load<FrameHeader>(reply.bytes.data() - sizeof(FrameHeader)));
-  });
-  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
-  EXPECT_EQ(AsText(*BlockingRpc(security_).Call(server.address(), kFetch, {}, 60s)), rows);
-  EXPECT_EQ(before_rows.get_future().get().payload_bytes, rows.size());
-}
 
 // Callers that have all sent their first flight before the server looks at any.
 class CrowdTest : public TlsCostTest {

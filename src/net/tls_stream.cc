@@ -11,18 +11,12 @@
 #include "base/fork_gate.h"
 #include "base/status.h"
 #include "net/openssl_host.h"
-#include "net/wide_cipher.h"
 
 namespace sheaf {
 namespace {
 
-constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr size_t kRecordOverhead = 22;
-// Half of what RFC 8446 allows AES-GCM. OpenSSL does not change keys by itself.
-constexpr size_t kRecordsPerKey = size_t{1} << 23;
-// OpenSSL reads twice for a record. A key update costs a serving thread three derivations, and thousands of
-// them fit in one read from the socket.
-constexpr size_t kMaxReadsWithoutData = 2 * 32;
+// OpenSSL reads twice for a record.
+constexpr size_t kMaxReadsWithoutData = 2 * RecordLayer::kMaxRecordsWithoutData;
 // Those of RFC 8446, without SHA-1.
 constexpr const char* kSignatures =
     "ECDSA+SHA256:ECDSA+SHA384:ECDSA+SHA512:ed25519:ed448:rsa_pss_pss_sha256:rsa_pss_pss_sha384:"
@@ -71,8 +65,7 @@ std::string TakeTlsError() {
 
 Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
   SHEAF_TRY(PrepareOpenSsl());
-  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(WideCipherContext(), kPreferWideCipher, TLS_method()),
-                                       FreeContext);
+  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), FreeContext);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
@@ -84,12 +77,32 @@ Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
   SSL_CTX_clear_options(context, SSL_OP_NO_TLSv1_2 | SSL_OP_NO_TLSv1_3);
   PreferQuickKeyExchange(context);
   SSL_CTX_set_alpn_select_cb(context, ChooseHttp2, nullptr);
+  Aead::Quickest();  // loads its library now, and not in the first handshake
+  // OpenSSL gives the traffic secrets out through its key log. It must then neither write a record under
+  // them, as it would a ticket, nor read one.
+  SSL_CTX_set_keylog_callback(context, NoteSecret);
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_read_ahead(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // The peer has the authority already, and most of thousands of connections are idle.
+  // The peer has the authority already, and thousands of handshakes may be waiting.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   return owner;
+}
+
+// "LABEL CLIENT_RANDOM SECRET", with the last two in hexadecimal.
+void TlsStream::NoteSecret(const SSL* ssl, const char* line) {
+  const std::string_view text = line;
+  const bool is_servers = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  if (!is_servers && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+  TrafficSecret secret;
+  size_t size = 0;
+  if (OPENSSL_hexstr2buf_ex(reinterpret_cast<uint8_t*>(secret.bytes.data()), secret.bytes.size(), &size,
+                            line + text.rfind(' ') + 1, '\0') != 1 ||
+      size != secret.bytes.size())
+    return;
+  auto& self = *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(ssl)));
+  (is_servers == (SSL_is_server(ssl) == 1) ? self.sending_ : self.receiving_) = secret;
 }
 
 int TlsStream::ReadInput(BIO* bio, char* to, size_t wanted, size_t* taken) {
@@ -148,7 +161,6 @@ Result<std::unique_ptr<TlsStream>> TlsStream::StartForGrpc(SSL_CTX* context) {
   SSL* ssl = stream->ssl_;
   SSL_set_options(ssl, SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
   SSL_clear_mode(ssl, SSL_MODE_NO_AUTO_CHAIN);
-  // Not AES-128, since the wide cipher does only TLS 1.3's records.
   if (SSL_set_min_proto_version(ssl, TLS1_2_VERSION) != 1 ||
       SSL_set_cipher_list(ssl, "ECDHE+AESGCM+AES256:ECDHE+CHACHA20") != 1) {
     return Error(Code::kUnavailable, "TLS: ", TakeTlsError());
@@ -192,23 +204,41 @@ std::string TlsStream::PeerCertificate() const {
   return {text, size};
 }
 
-// In TLS 1.3 a client's handshake ends before the server has judged it, so the verdict comes as it reads.
+Result<std::unique_ptr<RecordLayer>> TlsStream::TakeRecords() {
+  if (IsOpenSslGone()) return OpenSslGoneError();
+  SHEAF_CHECK(SSL_is_init_finished(ssl_) == 1 && SSL_get_num_tickets(ssl_) == 0);
+  if (SSL_version(ssl_) != TLS1_3_VERSION) return std::unique_ptr<RecordLayer>();
+  if (!sending_ || !receiving_) return Error(Code::kUnavailable, "TLS: OpenSSL gave out no traffic secrets");
+  if (SSL_has_pending(ssl_) != 0)
+    return Error(Code::kUnavailable, "TLS: the handshake ended within a record");
+  RecordLayer::Settings settings{
+      .sending = *sending_, .receiving = *receiving_, .is_server = SSL_is_server(ssl_) == 1};
+  sending_.reset();  // a second layer would repeat the first one's nonces
+  receiving_.reset();
+  const uint8_t limit = SSL_SESSION_get_max_fragment_length(SSL_get0_session(ssl_));
+  if (limit >= TLSEXT_max_fragment_length_512 && limit <= TLSEXT_max_fragment_length_4096)
+    settings.content_bytes = size_t{512} << (limit - TLSEXT_max_fragment_length_512);
+
+  auto records = std::make_unique<RecordLayer>(settings);
+  if (!records->usable()) return Error(Code::kUnavailable, "TLS: cannot derive the keys: ", TakeTlsError());
+  const Bytes input = std::exchange(input_, {});
+  const ByteSpan unused = input.span().subspan(std::exchange(input_used_, 0));
+  std::ranges::copy(unused, records->Space(unused.size()).begin());
+  records->Received(unused.size());
+  return records;
+}
+
 Status TlsStream::Failure() const {
-  if (reads_without_data_ > kMaxReadsWithoutData) {
-    ERR_clear_error();
-    return {Code::kUnavailable, "TLS: too many records without data"};
-  }
-  const int alert = ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET;
-  const bool refused = (alert >= SSL_AD_BAD_CERTIFICATE && alert <= SSL_AD_CERTIFICATE_UNKNOWN) ||
-                       alert == SSL_AD_UNKNOWN_CA || alert == SSL_AD_DECRYPT_ERROR ||
-                       alert == SSL_AD_CERTIFICATE_REQUIRED;
-  return Error(refused ? Code::kPermissionDenied : Code::kUnavailable, "TLS: ", TakeTlsError());
+  if (reads_without_data_ <= kMaxReadsWithoutData) return Error(Code::kUnavailable, "TLS: ", TakeTlsError());
+  ERR_clear_error();
+  return {Code::kUnavailable, "TLS: too many records without data"};
 }
 
 bool TlsStream::readable() const { return has_input() || SSL_pending(ssl_) > 0; }
 
 Result<size_t> TlsStream::Read(std::span<std::byte> space) {
   if (IsOpenSslGone()) return OpenSslGoneError();
+  SHEAF_CHECK(SSL_version(ssl_) == TLS1_2_VERSION);
   size_t size = 0;
   if (SSL_read_ex(ssl_, space.data(), space.size(), &size) == 1) {
     reads_without_data_ = 0;
@@ -219,44 +249,10 @@ Result<size_t> TlsStream::Read(std::span<std::byte> space) {
   return Failure();
 }
 
-// A record costs as much as copying many kilobytes, so short pieces are joined to their neighbours.
-Status TlsStream::Write(std::span<const ByteSpan> pieces) {
+Status TlsStream::Write(ByteSpan text) {
   if (IsOpenSslGone()) return OpenSslGoneError();
-  size_t total = 0;
-  for (const ByteSpan piece : pieces) total += piece.size();
-  const size_t records = (total / kRecordBytes) + 1;
-  if (records_under_key_ += records;
-      records_under_key_ > kRecordsPerKey && SSL_version(ssl_) == TLS1_3_VERSION) {
-    records_under_key_ = records;
-    if (SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) != 1) return Failure();
-  }
-  const size_t before = output_.size();
-  output_.Resize(before + total + (records * kRecordOverhead));
-  output_.Resize(before);
-
-  Buffer joined;  // Not on the stack, which may be a caller's small one.
-  size_t filled = 0;
-  for (ByteSpan piece : pieces) {
-    while (!piece.empty()) {
-      size_t size = piece.size() == total ? total : piece.size() / kRecordBytes * kRecordBytes;
-      if (filled == 0 && size > 0) {
-        SHEAF_TRY(WriteRecords(piece.first(size)));
-      } else {
-        if (joined.data() == nullptr) joined = Buffer(kRecordBytes);
-        size = std::min(piece.size(), kRecordBytes - filled);
-        std::memcpy(joined.data() + filled, piece.data(), size);
-        filled += size;
-        if (filled == kRecordBytes || size == total)
-          SHEAF_TRY(WriteRecords({joined.data(), std::exchange(filled, 0)}));
-      }
-      piece = piece.subspan(size);
-      total -= size;
-    }
-  }
-  return {};
-}
-
-Status TlsStream::WriteRecords(ByteSpan text) {
+  SHEAF_CHECK(SSL_version(ssl_) == TLS1_2_VERSION);
+  if (text.empty()) return {};
   size_t written = 0;
   return SSL_write_ex(ssl_, text.data(), text.size(), &written) == 1 ? Status() : Failure();
 }

@@ -1,13 +1,15 @@
-// One connection's TLS, all of it OpenSSL's, between buffers. It owns no socket, so that a frame of many
-// records takes one system call.
+// OpenSSL's part of one connection, between buffers: the handshake, and the records of TLS 1.2. Those of
+// TLS 1.3 are a RecordLayer's.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 
 #include "base/bytes.h"
 #include "net/grant.h"
+#include "net/tls_records.h"
 
 struct ssl_st;
 struct ssl_ctx_st;
@@ -41,12 +43,15 @@ class TlsStream {
   Grant peer() const;
   // The peer's own certificate, in PEM.
   std::string PeerCertificate() const;
+  // Once, after the handshake. It gets the keys and the unused input, and nothing more is read or written
+  // here. Null for TLS 1.2.
+  Result<std::unique_ptr<RecordLayer>> TakeRecords();
 
-  // False if Read() would need more input.
+  // These three are for TLS 1.2. False if Read() would need more input.
   bool readable() const;
   // Gives at most one record's bytes, or none if it needs more input.
   Result<size_t> Read(std::span<std::byte> space);
-  Status Write(std::span<const ByteSpan> pieces);
+  Status Write(ByteSpan text);
 
   // What must be sent to the peer after any of those, also one that failed.
   Bytes TakeOutput() { return std::exchange(output_, {}).Freeze(); }
@@ -56,7 +61,7 @@ class TlsStream {
 
   static int ReadInput(bio_st* bio, char* to, size_t wanted, size_t* taken);
   static int WriteOutput(bio_st* bio, const char* from, size_t size, size_t* written);
-  Status WriteRecords(ByteSpan text);
+  static void NoteSecret(const ssl_st* ssl, const char* line);
   Status Failure() const;
 
   ssl_st* ssl_ = nullptr;
@@ -64,7 +69,8 @@ class TlsStream {
   size_t input_used_ = 0;
   Buffer output_;
   size_t reads_without_data_ = 0;
-  size_t records_under_key_ = 0;
+  std::optional<TrafficSecret> sending_;
+  std::optional<TrafficSecret> receiving_;
 };
 
 }  // namespace sheaf
