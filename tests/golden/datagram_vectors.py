@@ -1,6 +1,7 @@
 """A second implementation of the datagrams' keys and seals, from src/wire/README.md, FIPS 197 and SP 800-38D.
 
-It shares no code with Sheaf or with a cipher library. It prints the values that src/wire/sealer_test.cc holds.
+It shares no code with Sheaf or with a cipher library. It prints the values that
+src/wire/sealer_test.cc holds.
 """
 
 import hmac
