@@ -50,7 +50,7 @@ class Responder {
 
   void Send(const Payload& payload) const { exchange_->Send(payload); }
   void Fail(const Status& error) const { exchange_->Fail(error); }
-  // One or the other. With TLS, bytes that nobody else holds are copied less.
+  // One or the other.
   void Finish(Result<Bytes> reply) const { reply.ok() ? Send(*std::move(reply)) : Fail(reply.status()); }
   template <class Message>
   void Reply(const Message& message) const {
