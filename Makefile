@@ -99,6 +99,7 @@ check-upgrade: python
 	@$(INSTALL) test
 	rm -rf build/check-upgrade
 	$(IN_ENV) python -m tests.upgrade build/check-upgrade --at-once 4
+	scripts/build-commit.sh cb1553f8 sheaf
 	PYTHONPATH=build/release/python $(IN_ENV) python -m tests.upgrade.spoilt build/check-upgrade/spoilt
 
 fuzz: build-asan

@@ -8,6 +8,7 @@ ARCHIVES = {
     "6ff5b9c": Path(__file__).with_name("rollout.tar.xz"),
     "58e08e7": Path(__file__).with_name("rollout-58e08e7.tar.xz"),
     "cb1553f8": Path(__file__).with_name("rollout-cb1553f8.tar.xz"),
+    "f33c41fc": Path(__file__).with_name("rollout-f33c41fc.tar.xz"),
 }
 # In the archive: etcd's keys that outlive a leader, and their values in base64.
 ETCD_KEYS = "etcd-keys.json"

@@ -1,6 +1,6 @@
-"""Upgrades running clusters of earlier releases to today's programs: python -m tests.upgrade FOLDER [NAME...]
+"""Upgrades running clusters of the last release to today's programs: python -m tests.upgrade FOLDER [NAME...]
 
-Each run is roll.py, under the clients and the judge of one release's outside checker.
+Each run is roll.py, under the clients and the judge of that release's, or today's, outside checker.
 """
 
 import argparse
@@ -14,30 +14,24 @@ from pathlib import Path
 from tests.checker.service import PROGRAMS, ROOT
 from tests.scenarios.namespaces import UNSHARE
 
-LAST_RELEASE = "cb1553f8"
-OF_LOWER_LEVEL = "58e08e7"
+LAST_RELEASE = "f33c41fc"
 
 
 @dataclass(frozen=True)
 class Run:
     options: str
     todays_clients: bool = False
-    release: str = OF_LOWER_LEVEL
 
 
 RUNS = {
-    "last-nodes-first": Run("--order shard router controller", release=LAST_RELEASE),
-    "last-controllers-first": Run("--order controller router shard --insecure", release=LAST_RELEASE),
-    "last-shuffled": Run("--seed 10 --elections", release=LAST_RELEASE),
-    "last-local-founding": Run("--seed 5 --local-founding", release=LAST_RELEASE),
-    "last-clients-first": Run("--seed 3", todays_clients=True, release=LAST_RELEASE),
     "nodes-first": Run("--order shard router controller"),
     "controllers-first": Run("--order controller router shard --insecure"),
-    "routers-first": Run("--order router controller shard --unnamed"),
-    "controllers-last": Run("--order router shard controller --unnamed --insecure"),
-    "shuffled": Run("--seed 10 --elections --unnamed --insecure"),
+    "routers-first": Run("--order router controller shard"),
+    "controllers-last": Run("--order router shard controller --insecure"),
+    "shuffled": Run("--seed 10 --elections"),
+    "local-founding": Run("--seed 5 --local-founding"),
     "clients-first": Run("--seed 3", todays_clients=True),
-    "unnamed-clients-first": Run("--order controller shard router --unnamed --insecure", todays_clients=True),
+    "plain-clients-first": Run("--order controller shard router --insecure", todays_clients=True),
 }
 
 
@@ -49,12 +43,11 @@ def build(release: str) -> None:
 
 def perform(name: str, folder: Path) -> bool:
     run = RUNS[name]
-    old_tree = (ROOT / "build" / run.release).resolve()
+    old_tree = (ROOT / "build" / LAST_RELEASE).resolve()
     old_programs = old_tree / "build" / "release"
     tree, programs = (ROOT, PROGRAMS) if run.todays_clients else (old_tree, old_programs)
     command = [*UNSHARE, sys.executable, Path(__file__).with_name("roll.py"), folder / name]
     command += ["--old", old_programs / "sheaf", "--new", PROGRAMS / "sheaf", *run.options.split()]
-    command += ["--lower-level"] * (run.release == OF_LOWER_LEVEL)
     environment = {"PYTHONPATH": str(tree), "SHEAF_PROGRAMS": str(programs), "PYTHONDONTWRITEBYTECODE": "1"}
     done = subprocess.run(
         list(map(str, command)), env=os.environ | environment, capture_output=True, text=True, check=False
@@ -72,8 +65,7 @@ def main() -> int:
     if unknown := set(arguments.names) - RUNS.keys():
         parser.error(f"no such run: {', '.join(unknown)}")
     names = arguments.names or list(RUNS)
-    for release in {RUNS[name].release for name in names}:
-        build(release)
+    build(LAST_RELEASE)
     with ThreadPoolExecutor(arguments.at_once) as pool:
         runs = [pool.submit(perform, name, arguments.folder.resolve()) for name in names]
     return 0 if all(run.result() for run in runs) else 1

@@ -6,8 +6,6 @@ It runs in namespaces of its own, whose end is that of the servers.
 
 import argparse
 import random
-import re
-import shutil
 import subprocess
 import sys
 import time
@@ -18,12 +16,11 @@ from tests.checker.availability import Limits
 from tests.checker.check import check
 from tests.checker.operations import AFTERMATH_S
 from tests.checker.run import Clients, Options
-from tests.checker.service import PATIENCE_S, PROGRAMS, LocalCluster, Service, eventually, is_healthy
+from tests.checker.service import PATIENCE_S, LocalCluster, Service, eventually, is_healthy
 from tests.scenarios.namespaces import set_up_namespaces
 
 ROLES = ("shard", "router", "controller")
 SHAPE = ("--shards", 3, "--spares", 1, "--routers", 2, "--router-threads", 2)
-NAME = 'cluster = "upgraded"\n'
 UNFINISHED = "the upgrade is not finished"
 
 
@@ -35,7 +32,7 @@ def run(*words: object) -> None:
 class Deployment:
     """A local cluster's files and etcd. Its servers are started as a service manager would start them."""
 
-    def __init__(self, folder: Path, old: Path, insecure: bool, unnamed: bool, keeps_founding: bool) -> None:
+    def __init__(self, folder: Path, old: Path, insecure: bool, keeps_founding: bool) -> None:
         self.cluster = LocalCluster(folder)
         self.client_file = folder / "client.toml"
         self._running: dict[str, subprocess.Popen[bytes]] = {}
@@ -44,13 +41,8 @@ class Deployment:
         self.processes = self.cluster.processes()
         for name in () if keeps_founding else self.processes:
             self.cluster.wipe(name)
-        if unnamed and not insecure:
-            shutil.rmtree(folder / "certs")
-            run(old, "certs", "--dir", folder / "certs")
         run(old, "cluster", "start", "--dir", folder, *self.cluster.names("etcd"))
         self.servers = self.cluster.names(*ROLES)
-        for file in (self.client_file, *map(self.cluster.config, self.servers)) if unnamed else ():
-            file.write_text(re.sub(r"(?m)^cluster = .*\n", "", file.read_text()))
         for name in self.servers:
             self.start(name, old)
 
@@ -82,13 +74,7 @@ class Deployment:
         return True
 
 
-def add_name(file: Path) -> None:
-    file.write_text(NAME + file.read_text())
-
-
 def upgrade(deployment: Deployment, name: str, arguments: argparse.Namespace) -> None:
-    if arguments.unnamed:
-        add_name(deployment.cluster.config(name))
     if deployment.processes[name]["role"] == "shard":
         deployment.cluster.ask("safe-to-stop", "--wait-s", PATIENCE_S // 2, name).json()
     deployment.stop(name)
@@ -129,9 +115,7 @@ def assert_an_old_leader_makes_way(deployment: Deployment, clients: Clients, old
     cluster.kill(*cluster.names("etcd"))
     for name in cluster.names("etcd"):
         cluster.wipe(name)
-    client_text = deployment.client_file.read_text()
     run(old, "cluster", "start", "--dir", cluster.path, *cluster.names("etcd"))
-    deployment.client_file.write_text(client_text)  # to which that may have added the folder's name
     leader, _ = programs.popitem()
     deployment.start(leader, old)
     assert eventually(lambda: deployment.is_ready(leader))
@@ -152,14 +136,12 @@ def main() -> int:
     parser = argparse.ArgumentParser()
     parser.add_argument("folder", type=Path)
     parser.add_argument("--old", type=Path, required=True, help="an earlier release's sheaf")
-    parser.add_argument("--lower-level", action="store_true", help="it has one, and founds clusters unasked")
     parser.add_argument("--local-founding", action="store_true", help="keep that of `cluster up`")
     parser.add_argument("--new", type=Path, required=True)
     parser.add_argument("--order", nargs=len(ROLES), choices=ROLES, help="by default, the roles are mixed")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--elections", action="store_true", help="also change the leader before each step")
     parser.add_argument("--insecure", action="store_true")
-    parser.add_argument("--unnamed", action="store_true")
     arguments = parser.parse_args()
     set_up_namespaces()
     arguments.folder.mkdir(parents=True)
@@ -168,16 +150,13 @@ def main() -> int:
         arguments.folder / "cluster",
         arguments.old,
         arguments.insecure,
-        arguments.unnamed,
         arguments.local_founding,
     )
-    if arguments.unnamed and arguments.insecure and arguments.new.parent == PROGRAMS:
-        add_name(deployment.client_file)
     # A local cluster also gets a reader of gRPC, which needs TLS.
     service = Service(deployment.client_file) if arguments.insecure else deployment.cluster
     options = Options(arguments.folder, seed=arguments.seed, rollouts=True)
     clients = Clients(service, options)
-    if not (arguments.lower_level or arguments.local_founding):
+    if not arguments.local_founding:
         run(arguments.old, "init", "--cluster", deployment.client_file)
         clients.log.add("init", version=service.ask("recover").json()["next_version"])
     assert eventually(lambda: all(map(deployment.is_ready, deployment.servers)))
@@ -186,9 +165,8 @@ def main() -> int:
         with clients.publishing(range(0)):
             roll(deployment, clients, arguments)
         clients.conclude()
-    if arguments.lower_level:
-        assert_an_old_leader_makes_way(deployment, clients, arguments.old)
-        assert_level_has_risen(deployment, arguments.old)
+    assert_an_old_leader_makes_way(deployment, clients, arguments.old)
+    assert_level_has_risen(deployment, arguments.old)
     deployment.cluster.remove()
 
     verdict = check([arguments.folder], Limits(options.stall_s))
