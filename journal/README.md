@@ -27,6 +27,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [outside-checker](outside-checker.md) | How the promises are judged from outside |
 | [a-fair-benchmark](a-fair-benchmark.md) | How Sheaf is compared with Valkey |
 | [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | What broke with 2,500 rankers |
+| [where-the-time-goes](where-the-time-goes.md) | How far 0.2.0 is from the limits of its hardware, and why |
 
 ## The read path
 
@@ -258,6 +259,7 @@ These decide nothing. [Performance](../docs/reference/performance.md) has the cu
 | [a-run-at-full-size](a-run-at-full-size.md) | 2027-01-07 | What broke with 2.4 billion rows, and at 12 ms again |
 | [mixed-path-on-separate-machines](mixed-path-on-separate-machines.md) | 2027-01-07 | The mixed path on many machines |
 | [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | 2027-01-09 | Growth, 2,500 rankers, 12 ms, paced uploads and a lost zone, on many machines |
+| [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The first table: phases, tails and CPU at full size and on one machine, beside the limits |
 | [figures-at-0.2.0](figures-at-0.2.0.md), [earlier-scaling](earlier-scaling.md) | 2027-01-10 | That release's figures, for one machine and for many |
 | [earlier-releases](earlier-releases.md) | 2027-01-10 | The changes and upgrade steps up to 0.2.0 |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |
