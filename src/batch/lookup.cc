@@ -118,6 +118,28 @@ Status CheckDestinations(const Request& request, std::span<const TableShape> sha
   return {};
 }
 
+PendingLookup RelayedLookup(const ShardCall& call, Time arrived) {
+  const ShardCallHeader& header = call.header;
+  PendingLookup lookup({.ids = call.ids,
+                        .deadline = header.remaining_us != 0 ? header.remaining_us * 1us : kLongestDeadline,
+                        .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
+                       arrived, nullptr);
+  lookup.relayed = true;
+  lookup.relays_fill = header.for_cache != 0;
+  lookup.sections = call.sections;
+  lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
+  lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
+  lookup.patience = header.patience_us * 1us;
+  return lookup;
+}
+
+Bytes WithRemainingTime(ByteSpan call, Duration remaining) {
+  Buffer copy(call.size());
+  std::ranges::copy(call, copy.data());
+  copy.as<ShardCallHeader>()->remaining_us = std::max<int64_t>(remaining / 1us, 1);
+  return std::move(copy).Freeze();
+}
+
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,
                           uint32_t grace_ms) {
   if (!answer.status().ok()) {

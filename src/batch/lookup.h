@@ -69,6 +69,8 @@ struct PendingLookup {
   // It is another reader's call to a router. Only that reader can hold back the whole lookup, and so is told
   // of overload.
   bool relayed = false;
+  // It is the reader's own call, which routers have failed.
+  bool skips_routers = false;
   // If it is relayed: in place of the request's tables and lengths.
   std::span<const CallSection> sections;
   SchemaPtr schema;  // of the request's tables, if they have been found in some version
@@ -122,6 +124,11 @@ Status CheckDestinations(const Request& request, std::span<const TableShape> sha
                          std::span<const Destination> features);
 
 inline size_t StrideOf(const Destination& to) { return to.stride != 0 ? to.stride : to.shape.row_bytes(); }
+
+// The lookup that answers a call to a router. It borrows the call's payload, and has no `done` yet.
+PendingLookup RelayedLookup(const ShardCall& call, Time arrived);
+// A copy of an encoded call, so that no server works on it past the deadline.
+Bytes WithRemainingTime(ByteSpan call, Duration remaining);
 
 // A router's reply to the call, or the answer's failure.
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,

@@ -19,6 +19,12 @@ constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors
 constexpr size_t kFilesPerThread = 3;
 constexpr size_t kFilesForViews = 9;  // and hot lists, and the side door
 
+// The new read path is chosen by the environment until it has replaced the old.
+bool UsesFlights() {
+  const char* path = std::getenv("SHEAF_READ_PATH");  // NOLINT(concurrency-mt-unsafe)
+  return path != nullptr && std::string_view(path) == "flights";
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Engine>> Engine::Start(EngineOptions options, const Security& security) {
@@ -55,6 +61,9 @@ Status Engine::StartThreads(const Security& security) {
   directory_ = std::make_unique<Directory>(static_cast<Directory::Listener&>(*this),
                                            DirectoryIo::On(std::move(view_loop)), options_.cluster, security,
                                            is_router());
+  if (UsesFlights())
+    drivers_ =
+        std::make_unique<DriverPool>(static_cast<Dispatcher::Host&>(*this), *directory_, options_.budget);
   for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop(Cat("sheaf-engine-", thread)));
     if (!options_.cpus.empty()) {
@@ -66,6 +75,11 @@ Status Engine::StartThreads(const Security& security) {
       Status lendable;
       loop->Call([&] { lendable = loop->MakeLendable(); });
       SHEAF_TRY(lendable);
+    }
+    loops_.push_back(loop.get());
+    if (drivers_) {
+      drivers_->Add(std::move(loop), DriverOptions(thread, security));
+      continue;
     }
     const Worker::Options options{
         .paths = {.path = options_.cluster.path,
@@ -87,7 +101,7 @@ Status Engine::StartThreads(const Security& security) {
                                                 std::move(loop), options));
   }
   if (!is_router()) {
-    EventLoop& loop = workers_.front()->loop();
+    EventLoop& loop = *loops_.front();
     Result<std::shared_ptr<SideDoor>> door = side_door_;
     loop.Call([&] { door = SideDoor::Open(loop); });
     SHEAF_ASSIGN(side_door_, std::move(door));
@@ -102,6 +116,23 @@ Status Engine::StartThreads(const Security& security) {
   return {};
 }
 
+Driver::Options Engine::DriverOptions(size_t thread, const Security& security) const {
+  const size_t files = OpenFileLimit();
+  const Dialling::Room room{.usual = files / kFilesPerConnection,
+                            .most = files - (files / kFilesPerConnection),
+                            .other_files = kFilesPerThread + (thread == 0 ? kFilesForViews : 0)};
+  return {.dispatcher = {.paths = {.path = options_.cluster.path,
+                                   .zone = options_.cluster.zone,
+                                   .thread = thread,
+                                   .is_busy = is_busy()},
+                         .room = is_router() ? Dialling::Room() : room,
+                         .in_router = is_router(),
+                         .defences = options_.defences,
+                         .seed = RandomSeed()},
+          .security = security,
+          .owns_loop = !is_router()};
+}
+
 Engine::~Engine() {
   Lookups queued;
   {
@@ -109,11 +140,12 @@ Engine::~Engine() {
     stopping_ = true;
     queued = queue_.TakeAll();
   }
-  if (is_side_door_open_.exchange(false)) workers_.front()->loop().Call([this] { side_door_->RunAll(); });
+  if (is_side_door_open_.exchange(false)) loops_.front()->Call([this] { side_door_->RunAll(); });
   for (const PendingLookup& lookup : queued) lookup.Cancel();
   if (upkeep_) upkeep_->Stop();
   if (directory_) directory_->Stop();
   for (const auto& worker : workers_) worker->Stop();
+  for (const auto& driver : drivers()) driver->Stop();
 }
 
 Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& interrupted) {
@@ -128,13 +160,19 @@ Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& int
   // Lookups will then need second opinions, and fail while a first dial is too young to count as silence.
   if (currency().IsInDoubtSince(Time())) {
     for (const auto& worker : workers_) worker->PrepareForSecondOpinions();
+    for (const auto& driver : drivers()) driver->PrepareForDoubt();
     patience = std::max<Duration>(patience, HedgedCaller::kSilence + 10ms);
   }
   const Time patient_until = std::min(deadline, Now() + patience);
-  for (const auto& worker : workers_) {
+  const auto progress = [&](size_t thread) {
+    if (drivers_) return drivers()[thread]->progress();
+    const auto [settled, any_connected, why] = workers_[thread]->progress();
+    return Driver::Progress{settled, any_connected, why};
+  };
+  for (size_t thread = 0; thread < loops_.size(); ++thread) {
     for (;; std::this_thread::sleep_for(1ms)) {
       if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
-      const auto [settled, any_connected, why] = worker->progress();
+      const auto [settled, any_connected, why] = progress(thread);
       const Time now = Now();
       if (!settled && now < patient_until) continue;
       if (any_connected || !only_routers) break;
@@ -146,14 +184,18 @@ Status Engine::WaitUntilReady(Duration timeout, const std::function<bool()>& int
   return {};
 }
 
-std::vector<EventLoop*> Engine::loops() const {
-  std::vector<EventLoop*> loops;
-  loops.reserve(workers_.size());
-  for (const auto& worker : workers_) loops.push_back(&worker->loop());
-  return loops;
+bool Engine::IsOverloaded(Time now) const {
+  if (drivers_)
+    return drivers_->timetable().last_refusal.load(std::memory_order_relaxed) > now - kOverloadMemory;
+  return now < overloaded_until_.load(std::memory_order_relaxed);
 }
 
 ClientCounters Engine::counters() const {
+  if (drivers_) {
+    const CallCounters& counters = drivers_->counters();
+    return {counters.calls.value(), counters.hedges.value(), counters.refused.value(),
+            upkeep_->fetched_bytes()};
+  }
   return {.calls = call_counters_.calls.value(),
           .hedges = call_counters_.hedges.value(),
           .refused = refused_.value() + call_counters_.throttled.value(),
@@ -165,6 +207,7 @@ ClientMetrics Engine::Metrics() const {
   metrics.counters = counters();
   std::vector<PeerMetrics>& peers = metrics.peers;
   for (const auto& worker : workers_) std::ranges::move(worker->PeerStates(), std::back_inserter(peers));
+  for (const auto& driver : drivers()) std::ranges::move(driver->PeerStates(), std::back_inserter(peers));
   std::ranges::sort(peers, [](const PeerMetrics& a, const PeerMetrics& b) {
     return std::tie(a.name, b.state) < std::tie(b.name, a.state);  // the worst state first
   });
@@ -214,6 +257,7 @@ void Engine::ShareRoutes() {
     queue_routes_ = shared;
   }
   for (const auto& worker : workers_) worker->SetRoutes(shared);
+  for (const auto& driver : drivers()) driver->SetRoutes(shared);
   const VersionPtr pinned = shared->Pin(0);
   warm_version_ = pinned ? pinned->number() : 0;
   prepared_version_ = std::max(warm_version_.load(), switches_.Prepared(*shared));
@@ -229,6 +273,7 @@ void Engine::Submit(PendingLookup lookup) {
   if (!lookup.relayed) {
     if (const Status valid = ValidateRequest(lookup.request); !valid.ok()) return lookup.Fail(valid);
   }
+  if (drivers_) return drivers_->Submit(std::move(lookup));
   if (lookup.request.cancel.stop_possible()) MakeCancellable(lookup);
   Enqueue(std::move(lookup));
 }
@@ -304,8 +349,8 @@ void Engine::OnSlowLookup(const std::string& trace) { LogWarning(trace); }
 
 std::optional<size_t> Engine::OwnThread() const {
   const EventLoop* current = EventLoop::Current();
-  for (size_t thread = 0; current != nullptr && thread < workers_.size(); ++thread) {
-    if (&workers_[thread]->loop() == current) return thread;
+  for (size_t thread = 0; current != nullptr && thread < loops_.size(); ++thread) {
+    if (loops_[thread] == current) return thread;
   }
   return std::nullopt;
 }

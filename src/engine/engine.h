@@ -8,6 +8,7 @@
 
 #include "base/log_hook.h"
 #include "config/cluster_config.h"
+#include "driver/driver_pool.h"
 #include "engine/lookup_queue.h"
 #include "engine/lookup_tally.h"
 #include "engine/side_door.h"
@@ -39,7 +40,10 @@ struct EngineOptions {
 // A lookup is answered from the warm version if that meets its min_version, and otherwise from the newest.
 // The engine keeps no floor: ordering answers is the client's job. All methods may be called from any thread.
 // Destroying it cancels its lookups.
-class Engine final : private BatchRunner::Host, private Directory::Listener, private CacheKeeper::Host {
+class Engine final : private BatchRunner::Host,
+                     private Dispatcher::Host,
+                     private Directory::Listener,
+                     private CacheKeeper::Host {
  public:
   // A shortage of threads, descriptors or memory is kNoSpace.
   static Result<std::unique_ptr<Engine>> Start(EngineOptions options, const Security& security);
@@ -73,10 +77,10 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   // The same, or a later one that only waits for its cut-over.
   uint64_t prepared_version() const { return prepared_version_; }
   // Whether a lookup has lately been refused for overload.
-  bool IsOverloaded(Time now) const { return now < overloaded_until_.load(std::memory_order_relaxed); }
+  bool IsOverloaded(Time now) const;
   // A router counts here the calls that it has yet to answer.
-  std::atomic<size_t>& open_calls() { return open_calls_; }
-  std::vector<EventLoop*> loops() const;
+  std::atomic<size_t>& open_calls() { return drivers_ ? drivers_->timetable().open_calls : open_calls_; }
+  const std::vector<EventLoop*>& loops() const { return loops_; }
   // If so, the calling thread must not destroy it.
   bool OwnsThisThread() const { return OwnThread() || EventLoop::Current() == view_loop_; }
 
@@ -84,6 +88,10 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
   explicit Engine(EngineOptions options);
   Status StartThreads(const Security& security);
   Result<std::unique_ptr<EventLoop>> StartLoop(const std::string& name) const;
+  Driver::Options DriverOptions(size_t thread, const Security& security) const;
+  std::span<const std::unique_ptr<Driver>> drivers() const {
+    return drivers_ ? drivers_->all() : std::span<const std::unique_ptr<Driver>>();
+  }
   bool is_router() const { return !options_.router_name.empty(); }
   bool is_busy() const { return is_router() || options_.threads > 1; }
 
@@ -139,10 +147,12 @@ class Engine final : private BatchRunner::Host, private Directory::Listener, pri
 
   MergedTask queue_review_{[this] { ReviewQueue(); }};
   std::vector<std::unique_ptr<Worker>> workers_;
+  std::vector<EventLoop*> loops_;
   const int rank_;                       // of its threads, as SchedulingRank() gives it
   std::shared_ptr<SideDoor> side_door_;  // to a client's first worker
   std::atomic<bool> is_side_door_open_ = false;
   std::unique_ptr<Directory> directory_;
+  std::unique_ptr<DriverPool> drivers_;  // in place of the queue and the workers
   EventLoop* view_loop_ = nullptr;       // the directory's
   std::unique_ptr<CacheUpkeep> upkeep_;  // on the directory's loop
 };

@@ -1,4 +1,4 @@
-#include "engine/merged_task.h"
+#include "driver/merged_task.h"
 
 #include <gtest/gtest.h>
 #include <malloc.h>

@@ -6,8 +6,8 @@
 
 #include "base/log_hook.h"
 #include "calls/links.h"
+#include "driver/merged_task.h"
 #include "engine/batch_runner.h"
-#include "engine/merged_task.h"
 
 namespace sheaf {
 

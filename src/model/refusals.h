@@ -24,6 +24,12 @@ inline bool IsOverLimit(const Status& status) { return status.reason() == Reason
 inline constexpr Reason kShardIsSilent{15};        // kDeadlineExceeded: its replicas are not merely late
 inline constexpr Reason kShardIsBeingDialled{14};  // kUnavailable: for the first time
 
+// Whether any other server would say the same.
+inline bool IsTheCallersFault(const Status& refusal) {
+  const Code code = refusal.code();
+  return code == Code::kInvalidArgument || code == Code::kUnknownTable || code == Code::kTooLarge;
+}
+
 // Whether a refusal outranks the word of a server that is cut off. Merely lacking a copy does not.
 bool TellsOfRemoval(const Status& refusal, Health refuser);
 

@@ -202,19 +202,9 @@ void Router::Relay(ServedModel& model, const ShardCall& call, Bytes payload, con
   if (call.IsSuperseded(model.news.required()))
     return responder.Send(model.news.SendBack(call, model.news.newest()));
 
-  const std::chrono::microseconds remaining = header.remaining_us != 0 ? header.remaining_us * 1us : 1h;
-  PendingLookup lookup({.ids = call.ids,
-                        .deadline = remaining,
-                        .allow_partial = (header.flags & ShardCallHeader::kAllowPartial) != 0},
-                       Now() - responder.waited(), nullptr);
-  lookup.relayed = true;
-  lookup.relays_fill = header.for_cache != 0;
-  lookup.sections = call.sections;
-  lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
-  lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
+  PendingLookup lookup = RelayedLookup(call, Now() - responder.waited());
   lookup.doubted_at = &security_.identity().doubted_at();
   lookup.caller = responder.connection_id();
-  lookup.patience = header.patience_us * 1us;
   if (header.is_a_read()) model.reads.Note();
   ++model.engine.open_calls();
   auto memory = std::make_shared<RelayMemory>();

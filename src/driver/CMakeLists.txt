@@ -1,0 +1,1 @@
+sheaf_library(driver DEPS sheaf_flight)

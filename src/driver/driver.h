@@ -1,0 +1,93 @@
+// Gives a Dispatcher a thread, sockets and a clock.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "base/log_hook.h"
+#include "batch/row_finder.h"
+#include "driver/merged_task.h"
+#include "flight/dispatcher.h"
+#include "net/event_loop.h"
+#include "net/security.h"
+
+namespace sheaf {
+
+// While it is quiet, whoever has a lookup plans and sends it, in the place of the sleeping thread. Otherwise
+// lookups gather in its inbox. Callbacks run only on its own thread. Any thread may call.
+class Driver final : private Transport::Listener {
+ public:
+  struct Options {
+    Dispatcher::Options dispatcher;
+    Security security;
+    bool owns_loop = true;  // A router's also reads its callers' sockets.
+  };
+  struct Progress {
+    bool is_settled = false;  // as in Dialling
+    bool is_any_open = false;
+    Status last_failure;
+  };
+
+  Driver(std::unique_ptr<EventLoop> loop, const Dispatcher::Shared& shared, const Options& options);
+  Driver(const Driver&) = delete;
+  Driver& operator=(const Driver&) = delete;
+  ~Driver() { Stop(); }
+
+  // The lookup must be valid. After Stop(), it is cancelled.
+  void Submit(PendingLookup lookup);
+  // It has them before any lookup that is submitted later.
+  void SetRoutes(std::shared_ptr<const Routes> routes);
+  // Some lookup has been cancelled. It only posts.
+  void ReviewAll() { review_.Request(*loop_); }
+  void PrepareForDoubt();
+  // These two wait for the thread.
+  Progress progress();
+  std::vector<PeerMetrics> PeerStates();
+  // Cancels its lookups, and ends the thread. Not from that thread.
+  void Stop();
+
+  EventLoop& loop() const { return *loop_; }
+  // Roughly, the bytes of the answers that it owes.
+  size_t load() const { return load_.load(std::memory_order_relaxed); }
+
+ private:
+  void OnOpen(PeerId peer) override;
+  void OnClosed(PeerId peer, const Status& why) override;
+  void OnReply(PeerId peer, Frame reply) override;
+
+  bool SendFromHere(Lookups& lookups);
+  // Runs `change` on the thread, unless it has stopped, and then ends the turn.
+  template <class Change>
+  void Call(const Change& change);
+  void EndTurnSoon();
+  void EndTurn();
+  void TakeInbox();
+  void Await();
+
+  const bool owns_loop_;
+  const std::unique_ptr<EventLoop> loop_;
+
+  // For whoever has the loop's turn.
+  std::unique_ptr<Transport> transport_;
+  std::unique_ptr<Dispatcher> dispatcher_;  // null once it has stopped
+  bool turn_will_end_ = false;
+  bool has_heard_ = false;  // in this turn
+  bool timer_is_set_ = false;
+  Time tick_at_ = kNever;
+  EventLoop::Timer timer_;
+  // A caller's thread may be past the end of its thread_local objects, so it borrows these.
+  Bytes::Pool* pool_ = nullptr;
+  RowFinder callers_finder_;
+  const ThreadLogHook log_on_loop_;
+
+  std::atomic<size_t> load_ = 0;
+  std::mutex mutex_;
+  Lookups inbox_;                         // guarded by mutex_
+  std::shared_ptr<const Routes> routes_;  // guarded by mutex_; not yet passed on
+  bool will_look_ = false;                // guarded by mutex_; at the inbox, soon enough
+  bool is_stopping_ = false;              // guarded by mutex_
+  MergedTask review_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,305 @@
+#include "flight/call.h"
+
+#include <algorithm>
+
+#include "flight/flight.h"
+#include "model/refusals.h"
+
+namespace sheaf {
+namespace {
+
+uint64_t Bit(uint32_t slot) { return uint64_t{1} << slot; }
+
+bool IsForLoad(const Status& refusal) {
+  return refusal.code() == Code::kOverloaded ||
+         (refusal.code() == Code::kDeadlineExceeded && refusal.reason() != kShardIsSilent);
+}
+
+}  // namespace
+
+void Call::Start(Time now) {
+  const FlightContext& context = flight_.context();
+  state_ = State::kOpen;
+  started_ = now;
+  give_up_at_ = flight_.GiveUpAt(now);
+  context.hedging.Earn(is_routed() ? PeerKind::kRouter : PeerKind::kNode,
+                       is_routed() ? 1 : flight_.calls().size());
+  MoveOn(now);
+}
+
+void Call::Advance(Time now) {
+  const bool has_part = !part_.empty();
+  if ((has_part && now >= give_up_at_) || (flight_.gives_way() && IsLongLost(now))) {
+    if (refusal_.ok() && awaited_ != 0) refusal_ = {Code::kUnavailable, "none has answered for long"};
+    return has_part ? SettleForPart() : End(State::kFailed);
+  }
+  if (now >= rests_until_ && rests_until_ != Time()) {
+    // Meanwhile a server may have connected, the budget refilled, or one that refused caught up.
+    rests_until_ = {};
+    if (!has_part) refused_by_ = 0;
+  }
+  if (awaited_ == 0) {
+    MoveOn(now);
+  } else if (rests_until_ == Time()) {
+    act_at_ = HedgeAt();
+    if (now >= act_at_) Hedge(now);
+  }
+  if (!part_.empty()) act_at_ = std::min(act_at_, give_up_at_);
+}
+
+Call::Pick Call::Choose(Time now) {
+  Contacts& contacts = flight_.context().contacts;
+  const uint64_t tried = awaited_ | refused_by_;
+  Pick best;
+  const auto consider = [&](uint32_t slot) {
+    const PeerId peer = choices_[slot];
+    const Standing standing = peer == kSelf ? Standing::kTrusted : contacts.Consider(peer, now);
+    // A dead shard must not multiply the routers' load.
+    const bool would_send_a_part = !part_.empty() && peer != kSelf &&
+                                   now < contacts[peer].lacks_until - tuning::kLackLasts + tuning::kSilence;
+    // However healthy it is, one that has refused would most likely do so again.
+    const Standing rank =
+        (ever_refused_by_ & Bit(slot)) != 0 ? std::max(standing, Standing::kSilent) : standing;
+    const bool is_better =
+        rank < best.standing || (rank == Standing::kLeft && best.standing == rank &&
+                                 contacts[peer].left_until < contacts[choices_[*best.slot]].left_until);
+    if ((tried & Bit(slot)) == 0 && !would_send_a_part && is_better) best = {slot, rank};
+    return standing;
+  };
+
+  is_stranded_ = true;
+  for (uint32_t slot = 0; slot < choices_.usual.size() && best.standing != Standing::kTrusted; ++slot) {
+    const Standing standing = consider(slot);
+    // Its link may have lost a packet. Only a hedge goes by that, since hedges have a budget.
+    const bool is_stalled =
+        awaited_ != 0 && contacts[choices_[slot]].Silence(now) > flight_.deadline() - started_;
+    is_stranded_ &= standing > (asked_ == 0 ? Standing::kLacking : Standing::kLate) || is_stalled ||
+                    (lacked_by_ & Bit(slot)) != 0;
+  }
+  const bool next_would_fail =
+      asked_ != 0 && (best.standing == Standing::kLacking || best.standing == Standing::kUnhealthy);
+  if (is_stranded_ || next_would_fail) {
+    for (uint32_t slot = choices_.usual.size(); slot < choices_.size(); ++slot) consider(slot);
+  }
+  if (is_stranded_ && (best.standing >= Standing::kSilent || is_routed()))
+    flight_.context().dialling.NeedOneOf(choices_.usual, now);
+  return best;
+}
+
+// It awaits nobody.
+void Call::MoveOn(Time now) {
+  const FlightContext& context = flight_.context();
+  const Pick next = Choose(now);
+  if (!part_.empty() && next.standing >= Standing::kSilent) return SettleForPart();
+  const bool is_patient = outwaits_cut_ || AwaitsAFirstDial();
+  if (now >= give_up_at_ && !is_patient && (!next.slot || HaveAllRefused())) return End(State::kFailed);
+  if (std::exchange(must_pay_, false) && part_.empty()) {
+    if (!next.slot || !context.defences ||
+        !context.hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now))
+      return End(State::kFailed);
+    context.counters.hedges.Add();
+  }
+  if (next.slot && !(flight_.gives_way() && IsLongLost(now))) return SendTo(*next.slot, now);
+  if (rests_until_ == Time()) rests_until_ = now + tuning::kRetryInterval;
+  act_at_ = next.slot ? now : std::min(rests_until_, now < give_up_at_ ? give_up_at_ : kNever);
+}
+
+Time Call::HedgeAt() const {
+  const FlightContext& context = flight_.context();
+  if (!context.defences) return kNever;
+  Hedging::Wait wait = wait_;
+  wait.half_answered_at = flight_.half_answered_at();
+  return context.hedging.DueAt(wait);
+}
+
+void Call::Hedge(Time now) {
+  const FlightContext& context = flight_.context();
+  bool are_all_broken = true;
+  for (uint64_t late = awaited_; late != 0; late &= late - 1) {
+    const PeerId peer = choices_[std::countr_zero(late)];
+    if (peer == kSelf) {
+      are_all_broken = false;
+      continue;
+    }
+    context.contacts.NoteLapse(peer, now);
+    const Contacts::Contact& contact = context.contacts[peer];
+    const Time sent = context.contacts.AttemptOf(peer, *this).sent;
+    are_all_broken &=
+        contact.says_unhealthy() || now < contact.lacks_until || contact.IsSilentAfter(now - sent, now);
+    // It gets the chance to say that it is only busy.
+    if (now - std::max(sent, contact.heard_at) >= tuning::kSilence / 2) context.contacts.Probe(peer, now);
+  }
+  const Pick next = Choose(now);
+  if (next.slot &&
+      (are_all_broken || context.hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now))) {
+    context.counters.hedges.Add();
+    return SendTo(*next.slot, now);
+  }
+  // On a grid, so that one turn serves all the calls that are stuck in a queue.
+  act_at_ = rests_until_ = now + tuning::kRetryInterval - (now.time_since_epoch() % tuning::kRetryInterval);
+}
+
+void Call::SendTo(uint32_t slot, Time now) {
+  const FlightContext& context = flight_.context();
+  const PeerId peer = choices_[slot];
+  const size_t reply_bytes = flight_.rows().RowBytesOf(number_);
+  const bool is_to_a_router = is_routed() || slot >= choices_.usual.size();
+  const Duration time = flight_.TimeFor(is_to_a_router, now);
+  // The first may still be in a link's queue.
+  message_ = message_.empty() ? flight_.rows().Encode(number_, time, flight_.patience())
+                              : WithRemainingTime(message_, time);
+  wait_ = {.kind = is_to_a_router ? PeerKind::kRouter : PeerKind::kNode,
+           .bytes = reply_bytes,
+           .sent = now,
+           .wanted_by = flight_.wanted_by(now)};
+  asked_ |= Bit(slot);
+  awaited_ |= Bit(slot);
+  if (peer == kSelf) {
+    flight_.RelayToSelf(message_, *this, slot, now);
+  } else {
+    const Contacts::Contact& contact = context.contacts[peer];
+    if (!contact.attempts.empty() && contact.attempts.back().sent == now)
+      wait_.bytes += contact.attempts.back().bytes;
+    if (now - contact.heard_at < tuning::kSilence) wait_.queued = contact.queued;
+    context.contacts.Send(
+        peer, {.asker = this, .slot = slot, .is_owed_rows = flight_.is_owed_rows(), .bytes = wait_.bytes},
+        message_, reply_bytes, now);
+  }
+  rests_until_ = {};
+  act_at_ = HedgeAt();
+}
+
+void Call::OnReply(uint32_t slot, PeerId peer, Frame reply, Time now) {
+  if (state_ != State::kOpen) return;  // the reader's own reply cannot be abandoned
+  awaited_ &= ~Bit(slot);
+  const Result<ShardReplyHeader> header =
+      flight_.Hear(peer, reply, Load<ShardCallHeader>(message_.data()), this, now);
+  if (!header.ok()) return OnRefused(slot, header.status());
+  if ((header->flags & ShardReplyHeader::kPartial) != 0) {
+    KeepPart(*header, std::move(reply.payload));
+    return OnRefused(slot, {Code::kUnavailable, "it lacks some of the rows"});
+  }
+  // If it is superseded, the flight starts again.
+  const Status taken = flight_.rows().Accept(number_, std::move(reply.payload)).status();
+  if (!taken.ok()) return OnRefused(slot, taken);
+  End((header->flags & ShardReplyHeader::kSuperseded) != 0 ? State::kFailed : State::kAnswered);
+}
+
+void Call::OnRefused(uint32_t slot, const Status& why) {
+  refused_by_ |= Bit(slot);
+  ever_refused_by_ |= Bit(slot);
+  refusal_ = why;
+  flight_.NoteNews();
+  if (IsTheCallersFault(why) || IsOverLimit(why))
+    return part_.empty() ? End(State::kFailed) : SettleForPart();
+  const PeerId peer = choices_[slot];
+  if (peer == kSelf) own_refusal_ = why.message();
+  must_pay_ = IsForLoad(why) && (peer == kSelf || !flight_.context().contacts[peer].says_unhealthy());
+  if (!must_pay_) lacked_by_ |= Bit(slot);
+  must_pay_ &= awaited_ == 0;
+}
+
+void Call::OnLost(uint32_t slot, const Status& why, bool was_silent) {
+  awaited_ &= ~Bit(slot);
+  refusal_ = {Code::kUnavailable, why.message()};
+  outwaits_cut_ |= was_silent;
+  flight_.NoteNews();
+}
+
+void Call::KeepPart(const ShardReplyHeader& header, Bytes reply) {
+  const ByteSpan statuses = ByteSpan(reply).last(std::min<size_t>(reply.size(), header.id_count));
+  const size_t lacks = std::ranges::count(statuses, static_cast<std::byte>(RowStatus::kUnavailable));
+  if (lacks >= part_lacks_) return;
+  part_ = std::move(reply);
+  part_lacks_ = lacks;
+}
+
+void Call::SettleForPart() {
+  if (part_.empty()) return;
+  End(flight_.rows().Accept(number_, std::exchange(part_, {})).ok() ? State::kAnswered : State::kFailed);
+}
+
+void Call::End(State state) {
+  if (state == State::kFailed) refusal_ = WhyUnanswered();
+  Abandon();
+  state_ = state;
+  act_at_ = kNever;
+  part_ = {};
+  flight_.OnCallEnded(number_, state == State::kAnswered);
+}
+
+void Call::Abandon() {
+  for (; awaited_ != 0; awaited_ &= awaited_ - 1) {
+    if (const PeerId peer = choices_[std::countr_zero(awaited_)]; peer != kSelf)
+      flight_.context().contacts.Abandon(peer, *this);
+  }
+}
+
+Status Call::WhyUnanswered() const {
+  // The version is in the view, so a server that lacks it is only behind.
+  if (refusal_.code() == Code::kVersionUnavailable || refusal_.code() == Code::kCorrupt) {
+    if (awaited_ == 0 || HaveAllRefused()) return {Code::kUnavailable, refusal_.message()};
+  }
+  // One router's word that a shard is out of reach says more than the wait for the next.
+  const bool is_told =
+      !refusal_.ok() &&
+      (awaited_ == 0 || HaveAllRefused() || IsTheCallersFault(refusal_) || IsOverLimit(refusal_) ||
+       (refusal_.code() == Code::kUnavailable && (is_routed() || flight_.gives_way())));
+  if (is_told) return refusal_;
+  if (awaited_ != 0 || state_ == State::kUnsent)
+    return {Code::kDeadlineExceeded, "no reply before the deadline"};
+  return {Code::kUnavailable, "none can be reached"};
+}
+
+std::optional<PeerId> Call::OnlyAwaited() const {
+  if (!std::has_single_bit(awaited_) || choices_[std::countr_zero(awaited_)] == kSelf) return std::nullopt;
+  return choices_[std::countr_zero(awaited_)];
+}
+
+bool Call::HaveAllRefused() const {
+  const Contacts& contacts = flight_.context().contacts;
+  for (uint32_t slot = 0; slot < choices_.usual.size(); ++slot) {
+    if (contacts[choices_[slot]].is_open && (ever_refused_by_ & Bit(slot)) == 0) return false;
+  }
+  return ever_refused_by_ != 0;
+}
+
+bool Call::IsOutOfReach() const {
+  const Contacts& contacts = flight_.context().contacts;
+  return std::ranges::none_of(choices_.usual, [&](PeerId peer) { return contacts[peer].is_open; });
+}
+
+bool Call::IsAnyInFirstDial() const {
+  const Dialling& dialling = flight_.context().dialling;
+  return std::ranges::any_of(choices_.usual, [&](PeerId peer) { return dialling.MayOpenSoon(peer); });
+}
+
+// A server that is slow to greet has not failed. A router tells its caller so, who may have other routers.
+bool Call::AwaitsAFirstDial() const {
+  return flight_.awaits_first_dials() && (refusal_.reason() == kShardIsBeingDialled || IsAnyInFirstDial());
+}
+
+bool Call::AwaitsOnlySilence(Time now) const {
+  const Contacts& contacts = flight_.context().contacts;
+  return std::ranges::all_of(
+      choices_.usual, [&](PeerId peer) { return !contacts[peer].is_open || contacts[peer].IsStalled(now); });
+}
+
+// Each has been silent or unreachable for as long as the call would wait, which may be since before it began.
+bool Call::IsLongLost(Time now) const {
+  const Dialling& dialling = flight_.context().dialling;
+  const Time by = now - std::max(tuning::kSilence, give_up_at_ - started_);
+  for (uint32_t slot = 0; slot < choices_.size(); ++slot) {
+    const PeerId peer = choices_[slot];
+    if (peer == kSelf) {
+      if ((lacked_by_ & Bit(slot)) == 0) return false;
+      continue;
+    }
+    const bool is_last_resort = slot >= choices_.usual.size();
+    const bool is_of_no_use = is_last_resort && ((lacked_by_ & Bit(slot)) != 0 || !dialling.HasTried(peer));
+    if (!is_of_no_use && dialling.LostSince(peer, now) > by) return false;
+  }
+  return !AwaitsAFirstDial();
+}
+
+}  // namespace sheaf

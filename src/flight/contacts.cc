@@ -1,0 +1,169 @@
+#include "flight/contacts.h"
+
+#include <algorithm>
+
+#include "model/refusals.h"
+
+namespace sheaf {
+namespace {
+
+// As much of it as the reply has. Its asker checks it.
+ShardReplyHeader PeekAtHeader(const Frame& reply) {
+  ShardReplyHeader header;
+  if (reply.header.code != Code::kOk || reply.payload.size() < sizeof header.header_bytes) return header;
+  const size_t bytes = std::min<size_t>(Load<uint16_t>(reply.payload.data()), reply.payload.size());
+  std::memcpy(static_cast<void*>(&header), reply.payload.data(), std::min(bytes, sizeof header));
+  return header;
+}
+
+bool ShowsALack(const Frame& reply, const ShardReplyHeader& header) {
+  switch (reply.header.code) {
+    case Code::kOk:
+      return (header.flags & ShardReplyHeader::kPartial) != 0;
+    case Code::kDeadlineExceeded:
+      return reply.reason == kShardIsSilent;
+    case Code::kUnavailable:
+    case Code::kVersionUnavailable:
+    case Code::kCorrupt:
+      return reply.reason == Reason::kNone || reply.reason == Reason::kUnservedModel;
+    default:
+      return false;
+  }
+}
+
+}  // namespace
+
+void Contacts::Resize(size_t peers) {
+  contacts_.resize(std::max(peers, size()));
+  remarks_.resize(size());
+}
+
+Standing Contacts::StandingOf(PeerId peer, Time now) const {
+  const Contact& contact = contacts_[peer];
+  if (!contact.is_open || contact.abandoned >= tuning::kMostAbandoned) return Standing::kClosed;
+  if (!defences_) return Standing::kTrusted;
+  const bool is_late = !contact.attempts.empty() && now > contact.attempts.front().late_at;
+  if (is_late && contact.IsSilentAfter(contact.Silence(now), now)) return Standing::kSilent;
+  if (contact.says_unhealthy()) return Standing::kUnhealthy;
+  if (now < contact.lacks_until) return Standing::kLacking;
+  if (is_late || contact.has_lapsed || contact.said != Health::kServing) return Standing::kLate;
+  return now < contact.left_until ? Standing::kLeft : Standing::kTrusted;
+}
+
+Standing Contacts::Consider(PeerId peer, Time now) {
+  const Standing standing = StandingOf(peer, now);
+  if (standing <= Standing::kLeft) return standing;
+  Contact& contact = contacts_[peer];
+  const bool is_avoided = contact.has_lapsed || contact.said != Health::kServing;
+  if (contact.is_open && is_avoided && contact.attempts.empty() && now >= contact.probe_at) {
+    contact.probe_at = now + contact.probes.Next(random_);
+    Probe(peer, now);
+  }
+  return standing;
+}
+
+void Contacts::Probe(PeerId peer, Time now) {
+  Contact& contact = contacts_[peer];
+  if (std::ranges::any_of(contact.attempts, &Attempt::is_probe)) return;
+  Send(peer, {.is_probe = true}, {}, 0, now);
+  ++contact.abandoned;
+  has_concern_ = true;
+}
+
+void Contacts::Send(PeerId peer, Attempt attempt, const Bytes& call, size_t reply_bytes, Time now) {
+  Contact& contact = contacts_[peer];
+  attempt.number = ++attempts_made_;
+  attempt.sent = now;
+  attempt.late_at = now + hedging_.LateAfter(contact.kind, attempt.bytes);
+  contact.attempts.push_back(attempt);
+  transport_.Send(peer, attempt.number, call, reply_bytes);
+}
+
+const Contacts::Attempt& Contacts::AttemptOf(PeerId peer, const Asker& asker) const {
+  return *std::ranges::find(contacts_[peer].attempts, &asker, &Attempt::asker);
+}
+
+void Contacts::Abandon(PeerId peer, const Asker& asker) {
+  Contact& contact = contacts_[peer];
+  const auto attempt = std::ranges::find(contact.attempts, &asker, &Attempt::asker);
+  if (attempt == contact.attempts.end()) return;  // memory ran out as it was sent
+  attempt->asker = nullptr;
+  ++contact.abandoned;
+  has_concern_ = true;
+  transport_.Forget(peer, attempt->number);
+}
+
+void Contacts::NoteLapse(PeerId peer, Time now) {
+  Contact& contact = contacts_[peer];
+  has_concern_ = true;
+  if (!std::exchange(contact.has_lapsed, true)) contact.probe_at = now + contact.probes.Next(random_);
+}
+
+void Contacts::OnOpen(PeerId peer, PeerKind kind, Time now) {
+  contacts_[peer] = {.is_open = true, .kind = kind, .heard_at = now, .probes = Backoff()};
+}
+
+void Contacts::OnClosed(PeerId peer, const Status& why, bool was_silent, Time now) {
+  Contact& contact = contacts_[peer];
+  if (!contact.is_open) return;
+  const Contact before =
+      std::exchange(contact, {.heard_at = now - contact.Silence(now), .probes = Backoff()});
+  for (const Attempt& attempt : before.attempts) {
+    if (attempt.asker != nullptr) attempt.asker->OnLost(attempt.slot, why, was_silent);
+  }
+}
+
+void Contacts::OnReply(PeerId peer, Frame reply, Time now) {
+  Contact& contact = contacts_[peer];
+  const auto found = std::ranges::find(contact.attempts, reply.header.call, &Attempt::number);
+  if (found == contact.attempts.end()) return;
+  const Attempt attempt = *found;
+  contact.attempts.erase(found);
+  Learn(peer, attempt, reply, now);
+  if (attempt.asker != nullptr) return attempt.asker->OnReply(attempt.slot, peer, std::move(reply), now);
+  --contact.abandoned;
+}
+
+void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, Time now) {
+  Contact& contact = contacts_[peer];
+  const Duration gap = now - std::exchange(contact.heard_at, now);
+  contact.said = reply.health;
+  if (reply.health == Health::kOverloaded) contact.busy_until = now + (2 * tuning::kSilence);
+  if (attempt.is_probe) {
+    contact.has_lapsed &= now > attempt.late_at;
+    return;
+  }
+
+  const Code code = reply.header.code;
+  const ShardReplyHeader header = PeekAtHeader(reply);
+  const Duration latency = now - attempt.sent;
+  if (code != Code::kOk || attempt.asker == nullptr)
+    remarks_[peer] = Remark::Of(reply.status(), reply.payload, latency, now);
+  if (ShowsALack(reply, header)) {
+    if (attempt.is_owed_rows) contact.lacks_until = now + tuning::kLackLasts;
+    return;
+  }
+  // A router that runs out of time may have waited for a shard, and not in its own queue.
+  const bool came_through_queue = code == Code::kOk || code == Code::kOverloaded ||
+                                  (code == Code::kDeadlineExceeded && contact.kind == PeerKind::kNode);
+  if (came_through_queue) contact.busy_until = std::max(contact.busy_until, now + (2 * latency));
+  if (code == Code::kDeadlineExceeded) NoteLapse(peer, now);
+  if (code != Code::kOk) return;
+
+  contact.queued = header.waited_us * 1us;
+  if (contact.kind == PeerKind::kNode) contact.lacks_until = {};  // a router may still lack other shards
+  // One that has little to do, and yet was outrun, may be starved of its processor.
+  const bool was_only_busy = header.crowded != 0 || attempt.asker != nullptr;
+  if (now - (was_only_busy ? contact.queued : 0ns) <= attempt.late_at) {
+    contact.has_lapsed = false;
+    if (contact.said == Health::kServing) contact.probes.Reset();
+  }
+  if (attempt.asker != nullptr)
+    hedging_.OnAnswered(contact.kind, attempt.bytes, std::min(latency, 2 * (attempt.late_at - attempt.sent)));
+  if (header.crowded != 0 && random_.Fraction() * Seconds(tuning::kMeanTimeToLeave) < Seconds(gap)) {
+    contact.left_until =
+        now + std::chrono::duration_cast<Duration>(tuning::kLeastTimeAway * (1 + random_.Fraction()));
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,124 @@
+// What one thread knows of each server, and the calls that each owes it. It owns no socket, thread or clock.
+#pragma once
+
+#include <vector>
+
+#include "base/cpu.h"
+#include "base/random.h"
+#include "flight/hedging.h"
+#include "flight/remark.h"
+#include "net/backoff.h"
+#include "wire/transport.h"
+
+namespace sheaf {
+
+// From best to worst.
+enum class Standing : uint8_t {
+  kTrusted,
+  kLeft,       // it said that it is crowded
+  kLate,       // with a call, now or lately; or it says that it is overloaded
+  kLacking,    // it lately could not give rows that it should have
+  kUnhealthy,  // it says that it is behind or cut off
+  kSilent,
+  kClosed,
+};
+
+// Whoever awaits a reply. `slot` is its own name for the attempt. Neither method may send.
+class Asker {
+ public:
+  virtual void OnReply(uint32_t slot, PeerId peer, Frame reply, Time now) = 0;
+  virtual void OnLost(uint32_t slot, const Status& why, bool was_silent) = 0;
+
+ protected:
+  ~Asker() = default;
+};
+
+// A server that was late, or says that it is unhealthy, is avoided, and probed with empty calls until it
+// answers one well. Probes grow rarer until a real call succeeds, since it may answer them and still fail.
+class Contacts {
+ public:
+  struct Attempt {
+    Asker* asker = nullptr;  // null for a probe, and once it is abandoned
+    uint32_t slot = 0;
+    bool is_owed_rows = false;  // its version is not on its way out, so lacking it is the server's fault
+    bool is_probe = false;
+    size_t bytes = 0;  // as in Hedging::Wait
+    // Set by Send().
+    uint64_t number = 0;
+    Time sent;
+    Time late_at;
+  };
+
+  struct Contact {
+    bool is_open = false;
+    bool has_lapsed = false;
+    PeerKind kind = PeerKind::kNode;
+    Health said = Health::kServing;
+    uint32_t abandoned = 0;
+    std::vector<Attempt> attempts;  // oldest first
+    Time left_until;
+    Time lacks_until;
+    Time heard_at;  // or when it was opened; of a closed one, when it last was of use
+    Time busy_until;
+    Duration queued{};  // its last call
+    Time probe_at;
+    Backoff probes;
+
+    bool says_unhealthy() const { return said != Health::kServing && said != Health::kOverloaded; }
+    // For how long it has owed a reply, and given none.
+    Duration Silence(Time now) const {
+      return attempts.empty() ? 0ns : now - std::max(heard_at, attempts.front().sent);
+    }
+    // Not if its last calls show that the wait is a queue: leaving would only lengthen the others'.
+    bool IsSilentAfter(Duration wait, Time now) const {
+      return wait >= tuning::kSilence && now >= busy_until;
+    }
+    // It is late, and has said nothing since. One that is only busy keeps answering something.
+    bool IsStalled(Time now) const {
+      return !attempts.empty() && Silence(now) >= attempts.front().late_at - attempts.front().sent;
+    }
+  };
+
+  // Without `defences`, every open server is trusted.
+  Contacts(Transport& transport, Hedging& hedging, bool defences, uint64_t seed)
+      : transport_(transport), hedging_(hedging), defences_(defences), random_(seed) {}
+
+  void Resize(size_t peers);
+  size_t size() const { return contacts_.size(); }
+  const Contact& operator[](PeerId peer) const { return contacts_[peer]; }
+  const Remark& LastRemark(PeerId peer) const { return remarks_[peer]; }
+
+  Standing StandingOf(PeerId peer, Time now) const;
+  // The same, for a server that would be called if it were trusted. So it may be sent a probe.
+  Standing Consider(PeerId peer, Time now);
+  // Unless it owes one.
+  void Probe(PeerId peer, Time now);
+
+  // To an open server. The asker must stay in place until it is told the outcome, or abandons the attempt.
+  void Send(PeerId peer, Attempt attempt, const Bytes& call, size_t reply_bytes, Time now);
+  const Attempt& AttemptOf(PeerId peer, const Asker& asker) const;
+  void Abandon(PeerId peer, const Asker& asker);
+  // It is late with a call, or has failed one.
+  void NoteLapse(PeerId peer, Time now);
+
+  void OnOpen(PeerId peer, PeerKind kind, Time now);
+  void OnClosed(PeerId peer, const Status& why, bool was_silent, Time now);
+  void OnReply(PeerId peer, Frame reply, Time now);
+
+  // Whether some server has been late since this was last asked.
+  bool TakeConcern() { return std::exchange(has_concern_, false); }
+
+ private:
+  void Learn(PeerId peer, const Attempt& attempt, const Frame& reply, Time now);
+
+  Transport& transport_;
+  Hedging& hedging_;
+  const bool defences_;
+  bool has_concern_ = false;
+  uint64_t attempts_made_ = 0;
+  std::vector<Contact> contacts_;  // by PeerId
+  std::vector<Remark> remarks_;    // likewise
+  Random random_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,77 @@
+// When a call is late, and how many may be made twice. It owns no clock.
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "flight/latency_estimate.h"
+#include "flight/tuning.h"
+#include "model/peers.h"
+
+namespace sheaf {
+
+// Nodes and routers each have an estimate and a budget of their own.
+class Hedging {
+ public:
+  // A call that has not been answered.
+  struct Wait {
+    PeerKind kind = PeerKind::kNode;
+    size_t bytes = 0;  // of its reply, and of its siblings' that are ahead of it at the server
+    Time sent;
+    Time wanted_by;
+    Time half_answered_at = kNever;  // of its flight's other calls
+    Duration queued{};               // the server's last call, lately
+  };
+
+  // A server that has taken longer is avoided.
+  Duration LateAfter(PeerKind kind, size_t bytes) const {
+    const LatencyEstimate& latency = Of(kind).latency;
+    return std::max(tuning::kSoonestHedge,
+                    latency.MeanOf(bytes) + std::max(tuning::kSoonestHedge / 2,
+                                                     tuning::kLateDeviations * latency.DeviationOf(bytes)));
+  }
+
+  // While there is still time for the hedge to be answered, but not so early that an ordinary call is hedged.
+  // If most of a flight's calls are late, the cause is likely shared.
+  Time DueAt(const Wait& wait) const {
+    const Duration left = wait.wanted_by - wait.sent;
+    const Duration ordinary = Of(wait.kind).latency.MeanOf(wait.bytes) * 3 / 2;
+    const Duration delay =
+        std::min(LateAfter(wait.kind, wait.bytes), std::max({tuning::kSoonestHedge, left * 2 / 5, ordinary}));
+    const int factor = wait.half_answered_at == kNever ? 2 : 1;
+    return wait.sent + std::min((factor * delay) + wait.queued, tuning::kSilence / 2);
+  }
+
+  // For a call that is one of `burst` made together. Thousands of readers may spend all their hedges at once,
+  // so each saves only enough to repeat one burst, and a few more.
+  void Earn(PeerKind kind, size_t burst) {
+    Account& account = Of(kind);
+    const double depth = std::max(account.depth, tuning::kSpareHedges + static_cast<double>(burst));
+    account.hedges = std::min(depth, account.hedges + tuning::kHedgesPerCall + (depth - account.depth));
+    account.depth = depth;
+  }
+
+  // A hedge that would come too late only takes time from calls that could still succeed.
+  bool Spend(PeerKind kind, size_t bytes, Duration left) {
+    Account& account = Of(kind);
+    if (account.hedges < 1 || account.latency.MeanOf(bytes) * 3 / 4 >= left) return false;
+    account.hedges -= 1;
+    return true;
+  }
+
+  void OnAnswered(PeerKind kind, size_t bytes, Duration latency) { Of(kind).latency.Add(bytes, latency); }
+
+ private:
+  struct Account {
+    LatencyEstimate latency;
+    double hedges = tuning::kSpareHedges;
+    double depth = tuning::kSpareHedges;
+  };
+
+  Account& Of(PeerKind kind) { return accounts_[static_cast<size_t>(kind)]; }
+  const Account& Of(PeerKind kind) const { return accounts_[static_cast<size_t>(kind)]; }
+
+  std::array<Account, 2> accounts_;
+};
+
+}  // namespace sheaf

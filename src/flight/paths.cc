@@ -1,0 +1,217 @@
+#include "flight/paths.h"
+
+#include <algorithm>
+
+#include "model/call_cost.h"
+
+namespace sheaf {
+namespace {
+
+bool HasTables(const Manifest& manifest, Group group) {
+  return std::ranges::count(manifest.tables, group == Group::kLaned, &TableEntry::laned) > 0;
+}
+
+}  // namespace
+
+Ranking::Ranking(VersionPtr version, const std::vector<std::vector<PeerId>>& holders,
+                 std::vector<PeerId> routers, bool calls_nodes)
+    : version_(std::move(version)), starts_{0}, routers_(std::move(routers)), calls_nodes_(calls_nodes) {
+  for (const std::vector<PeerId>& peers : holders) {
+    if (calls_nodes)
+      std::copy_n(peers.begin(), std::min(peers.size(), Choices::kMostUsual), std::back_inserter(holders_));
+    starts_.push_back(holders_.size());
+  }
+}
+
+Choices Ranking::ChoicesFor(uint32_t shard, bool skips_routers) const {
+  static constexpr PeerId kOnlySelf = kSelf;
+  if (shard == kAnyShard) return {routers_, {&kOnlySelf, calls_nodes_ ? 1U : 0U}};
+  return {HoldersOf(shard),
+          routers().first(skips_routers ? 0 : std::min(routers_.size(), Choices::kMostLastResorts))};
+}
+
+Paths::ShardRange Paths::ShardsOf(const Plan& plan, Group group, uint32_t lane) {
+  if (group == Group::kWide) return {plan.shards - plan.wide_width(), plan.wide_width()};
+  return {lane % plan.lanes * plan.lane_size(), plan.lane_size()};
+}
+
+Group Paths::GroupForQuestions(const Manifest& manifest) {
+  return HasTables(manifest, Group::kLaned) ? Group::kLaned : Group::kWide;
+}
+
+void Paths::SetRoutes(std::shared_ptr<const Routes> routes, Time now) {
+  const bool is_same = routes->peers == routes_->peers && routes->turn == routes_->turn &&
+                       routes->AllVersions() == routes_->AllVersions();
+  routes_ = std::move(routes);
+  review_at_ = now;
+  if (is_same) return;
+  dialling_.SetPeers(routes_->peers, now);
+
+  routers_ = options_.path == LookupPath::kDirect ? std::vector<PeerId>() : routes_->routers;
+  OrderByPreference(routers_, *routes_->peers, options_.zone, options_.thread);
+  enough_routers_ = AddStandby(routers_, tuning::kRoutersKept, *routes_->peers, options_.zone);
+  routers_.resize(std::min(routers_.size(), Choices::kMostUsual));
+
+  std::vector<std::shared_ptr<const Ranking>> rankings;
+  for (const VersionPtr& version : routes_->AllVersions()) {
+    const std::shared_ptr<const Ranking> old = RankingOf(*version);
+    const std::shared_ptr<const Ranking> ranking = Rank(version);
+    rankings.push_back(old && *old == *ranking ? old : ranking);
+  }
+  rankings_ = std::move(rankings);
+}
+
+std::shared_ptr<const Ranking> Paths::Rank(const VersionPtr& version) const {
+  const Plan& plan = version->manifest().plan;
+  const std::vector<Peer>& peers = *routes_->peers;
+  // The remainder has picked the lane. Were it to pick the replica too, a lane's readers could all share one.
+  const uint64_t turn = routes_->turn / (options_.is_busy ? 1 : plan.lanes);
+  std::vector<std::vector<PeerId>> holders =
+      version->Preferences(peers, options_.zone, turn, options_.thread);
+  std::vector<std::vector<PeerId>> shared = version->Preferences(peers, options_.zone, 0, turn);
+  const bool all_gather = !options_.is_busy && options_.path == LookupPath::kAuto;
+  const uint32_t first_to_gather = all_gather ? 0 : plan.shards - plan.wide_shards;
+  for (uint32_t shard = first_to_gather; shard < holders.size(); ++shard) holders[shard].swap(shared[shard]);
+  return std::make_shared<Ranking>(version, holders, routers_, options_.path != LookupPath::kRouters);
+}
+
+std::shared_ptr<const Ranking> Paths::RankingOf(const VersionRoutes& version) const {
+  for (auto ranking = rankings_.rbegin(); ranking != rankings_.rend(); ++ranking) {
+    const VersionRoutes* ranked = (*ranking)->version().get();
+    if (ranked == &version || ranked->identity() == version.identity()) return *ranking;
+  }
+  return nullptr;
+}
+
+bool Paths::IsARouterUsable(Time now) {
+  return std::ranges::any_of(
+      routers_, [&](PeerId router) { return contacts_.Consider(router, now) < Standing::kUnhealthy; });
+}
+
+bool Paths::DoesARouterLackRows(Time now) const {
+  return std::ranges::any_of(routers_, [&](PeerId router) { return now < contacts_[router].lacks_until; });
+}
+
+Paths::Reach Paths::ReachOf(const Ranking& ranking, ShardRange shards, Time now) {
+  Reach worst = Reach::kNow;
+  for (uint32_t shard = shards.first; shard < shards.first + shards.width; ++shard) {
+    Reach best = Reach::kLost;
+    for (const PeerId node : ranking.ReplicasOf(shard)) {
+      const Standing standing = contacts_.Consider(node, now);
+      if (standing < Standing::kLacking) {
+        best = Reach::kNow;
+        break;
+      }
+      if (standing == Standing::kUnhealthy) best = Reach::kUnhealthy;
+      if (dialling_.MayOpenSoon(node)) best = std::max(best, Reach::kSoon);
+    }
+    worst = std::min(worst, best);
+  }
+  return worst;
+}
+
+// Those who lose a lane differ in their next.
+uint32_t Paths::LaneAt(const Plan& plan, uint32_t step) const {
+  const uint64_t turn = routes_->turn;
+  if (options_.is_busy) return (turn + flights_ + step) % plan.lanes;
+  if (step == 0 || plan.lanes == 1) return turn % plan.lanes;
+  return ((turn % plan.lanes) + 1 + ((Mix(turn) + step) % (plan.lanes - 1))) % plan.lanes;
+}
+
+uint32_t Paths::ChooseLane(const Ranking& ranking, Reach& reach, Time now) {
+  const Plan& plan = ranking.version()->manifest().plan;
+  ++flights_;
+  for (uint32_t step = 0; step < std::min<size_t>(plan.lanes, tuning::kLanesTried); ++step) {
+    if (step > 0 && !options_.is_busy) Use(lane_until_[step], now);
+    reach = ReachOf(ranking, ShardsOf(plan, Group::kLaned, LaneAt(plan, step)), now);
+    if (reach != Reach::kLost) return LaneAt(plan, step);
+  }
+  return LaneAt(plan, 0);
+}
+
+BatchPath Paths::Choose(const Ranking& ranking, const ByGroup<Demand>& demand, bool skips_routers, Time now) {
+  const Plan& plan = ranking.version()->manifest().plan;
+  const bool only_routers = options_.path == LookupPath::kRouters;
+  const bool routers_serve = only_routers || (!skips_routers && IsARouterUsable(now));
+  BatchPath path{.lane = LaneAt(plan, 0)};
+  for (const Group group : kGroups) {
+    path.routed[group] = routers_serve;
+    if (demand[group].ids == 0 || only_routers) continue;
+    const size_t width = ShardsOf(plan, group, 0).width;
+    const bool pays =
+        DirectCallsPay(plan, group == Group::kLaned, static_cast<double>(std::min(demand[group].ids, width)),
+                       options_.row_weight * static_cast<double>(demand[group].row_bytes));
+    if (routers_serve && !pays) continue;
+    Reach reach = Reach::kNow;
+    if (group == Group::kLaned) {
+      path.lane = ChooseLane(ranking, reach, now);
+    } else {
+      // A lookup of one ID is no reason to dial many shards.
+      if (!routers_serve || demand[group].ids >= width) Use(WideUse(plan), now);
+      if (routers_serve) reach = ReachOf(ranking, ShardsOf(plan, group, 0), now);
+    }
+    path.routed[group] = routers_serve && reach != Reach::kNow;
+  }
+  return path;
+}
+
+void Paths::WantNodesForQuestions(Time now) {
+  for (const std::shared_ptr<const Ranking>& ranking : rankings_) {
+    const Manifest& manifest = ranking->version()->manifest();
+    if (GroupForQuestions(manifest) == Group::kWide) Use(WideUse(manifest.plan), now);
+  }
+}
+
+void Paths::Use(Time& until, Time now) {
+  if (std::exchange(until, now + tuning::kUnusedLinkLasts) <= now) review_at_ = now;
+}
+
+void Paths::Advance(Time now) {
+  if (now < review_at_) return;
+  review_at_ = kNever;
+  for (const Time until : lane_until_) review_at_ = std::min(review_at_, until > now ? until : kNever);
+  for (const Time until : {dense_until_, sparse_until_})
+    review_at_ = std::min(review_at_, until > now ? until : kNever);
+  dialling_.Want(routers_, enough_routers_, WantedNodes(now));
+}
+
+// Every shard's first choice comes before any second. A version that is no longer read keeps its links until
+// they have long been unused, and one that is coming gets its own in time.
+std::vector<PeerId> Paths::WantedNodes(Time now) {
+  if (options_.path == LookupPath::kRouters) return {};
+  if (rankings_.empty()) return routers_.empty() && options_.is_busy ? routes_->nodes : std::vector<PeerId>();
+  const VersionPtr pinned = routes_->Pin(0);
+  std::vector<std::pair<size_t, PeerId>> ranked;
+  for (const std::shared_ptr<const Ranking>& ranking : rankings_) {
+    const Manifest& manifest = ranking->version()->manifest();
+    if (pinned && (manifest.held || manifest.number < pinned->number())) continue;
+    const Plan& plan = manifest.plan;
+    const auto add = [&](Group group, uint32_t lane) {
+      const ShardRange shards = ShardsOf(plan, group, lane);
+      // Otherwise the whole fleet would queue at one node after another.
+      for (uint32_t step = 0; step < shards.width; ++step) {
+        size_t rank = 0;
+        for (const PeerId node :
+             ranking->HoldersOf(shards.first + ((Mix(routes_->turn) + step) % shards.width)))
+          ranked.emplace_back(rank++, node);
+      }
+    };
+    if (HasTables(manifest, Group::kLaned)) {
+      for (uint32_t step = 0; step < plan.lanes; ++step) {
+        if (step == 0 || options_.is_busy || (step < lane_until_.size() && now < lane_until_[step]))
+          add(Group::kLaned, LaneAt(plan, step));
+      }
+    }
+    if (HasTables(manifest, Group::kWide) && (routers_.empty() || now < WideUse(plan))) add(Group::kWide, 0);
+  }
+  std::ranges::stable_sort(ranked, {}, &std::pair<size_t, PeerId>::first);
+  std::vector<PeerId> nodes;
+  std::vector<bool> is_listed(contacts_.size());
+  for (const auto& [rank, node] : ranked) {
+    if (!is_listed[node]) nodes.push_back(node);
+    is_listed[node] = true;
+  }
+  return nodes;
+}
+
+}  // namespace sheaf

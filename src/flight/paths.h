@@ -1,0 +1,153 @@
+// Where one thread's calls go, and so which servers it wants links to. It owns no socket, thread or clock.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "batch/batch.h"
+#include "config/cluster_config.h"
+#include "flight/dialling.h"
+
+namespace sheaf {
+
+// Stands for the reader itself, as a router: it calls the shards for a call that was made for routers.
+inline constexpr PeerId kSelf = ~PeerId{0};
+
+// Whom one call may go to, best first.
+struct Choices {
+  static constexpr size_t kMostUsual = 48;
+  static constexpr size_t kMostLastResorts = 16;
+
+  size_t size() const { return usual.size() + last_resorts.size(); }
+  PeerId operator[](size_t slot) const {
+    return slot < usual.size() ? usual[slot] : last_resorts[slot - usual.size()];
+  }
+
+  std::span<const PeerId> usual;
+  std::span<const PeerId> last_resorts;
+};
+
+// One thread's order of one version's servers. Routers and replicas are each other's last resorts.
+class Ranking {
+ public:
+  Ranking(VersionPtr version, const std::vector<std::vector<PeerId>>& holders, std::vector<PeerId> routers,
+          bool calls_nodes);
+
+  const VersionPtr& version() const { return version_; }
+  std::span<const PeerId> routers() const { return routers_; }
+  // Empty for a reader that calls no nodes.
+  std::span<const PeerId> HoldersOf(uint32_t shard) const {
+    return std::span(holders_).subspan(starts_[shard], starts_[shard + 1] - starts_[shard]);
+  }
+  // A parked copy's node may be linked only for a shard of its own.
+  std::span<const PeerId> ReplicasOf(uint32_t shard) const {
+    const std::span holders = HoldersOf(shard);
+    return holders.first(std::min(holders.size(), version_->ReplicasOf(shard)));
+  }
+  // `shard` may be kAnyShard.
+  Choices ChoicesFor(uint32_t shard, bool skips_routers) const;
+
+  bool operator==(const Ranking&) const = default;
+
+ private:
+  VersionPtr version_;
+  std::vector<PeerId> holders_;
+  std::vector<uint32_t> starts_;  // of each shard's, and then their end
+  std::vector<PeerId> routers_;
+  bool calls_nodes_;
+};
+
+// On the automatic path, a group of tables is called directly if its calls would be large and its shards are
+// in reach. Otherwise it goes to a router, where small calls merge. With no usable router, all is direct.
+//
+// Waking a node costs more than reading a few rows. So quiet readers all prefer the same replica of a shard,
+// in their zone if they can, and differ in their second choice. Busy ones do so only for sparse tables. A
+// quiet reader keeps to one lane while that is in reach, and a busy one takes them in turn.
+class Paths {
+ public:
+  struct Options {
+    LookupPath path = LookupPath::kAuto;
+    std::string zone;
+    size_t thread = 0;
+    bool is_busy = false;
+    double row_weight = 1;  // above 1 where small rows stand for larger ones, as in a simulation
+  };
+
+  Paths(Contacts& contacts, Dialling& dialling, Options options)
+      : contacts_(contacts), dialling_(dialling), options_(std::move(options)) {}
+
+  void SetRoutes(std::shared_ptr<const Routes> routes, Time now);
+  const Routes& routes() const { return *routes_; }
+  // The same object for as long as the order is the same. Null if the version has left the routes.
+  std::shared_ptr<const Ranking> RankingOf(const VersionRoutes& version) const;
+
+  BatchPath Choose(const Ranking& ranking, const ByGroup<Demand>& demand, bool skips_routers, Time now);
+  // Whether lookups should go by themselves, so that a router fails only those that need what it lacks.
+  bool DoesARouterLackRows(Time now) const;
+
+  // Calls `visit(peer, shard)` for each server that could say whether the version is current, best first,
+  // until it returns false. With no usable router, it also comes to want links to some of those nodes.
+  template <class Visit>
+  void ForEachServer(const Ranking& ranking, uint32_t lane, Time now, const Visit& visit);
+  void WantNodesForQuestions(Time now);
+
+  // Call it at next_tick(), and after Choose() or ForEachServer().
+  void Advance(Time now);
+  Time next_tick() const { return review_at_; }
+
+ private:
+  // From worst to best.
+  enum class Reach : uint8_t { kLost, kSoon, kUnhealthy, kNow };
+
+  struct ShardRange {
+    uint32_t first;
+    uint32_t width;
+  };
+
+  static ShardRange ShardsOf(const Plan& plan, Group group, uint32_t lane);
+  static Group GroupForQuestions(const Manifest& manifest);
+  std::shared_ptr<const Ranking> Rank(const VersionPtr& version) const;
+  bool IsARouterUsable(Time now);
+  Reach ReachOf(const Ranking& ranking, ShardRange shards, Time now);
+  uint32_t LaneAt(const Plan& plan, uint32_t step) const;
+  // The reach of the lane is in `reach`.
+  uint32_t ChooseLane(const Ranking& ranking, Reach& reach, Time now);
+  // Of one of the times below.
+  void Use(Time& until, Time now);
+  Time& WideUse(const Plan& plan) { return plan.split() ? sparse_until_ : dense_until_; }
+  std::vector<PeerId> WantedNodes(Time now);
+
+  Contacts& contacts_;
+  Dialling& dialling_;
+  const Options options_;
+  std::shared_ptr<const Routes> routes_ = std::make_shared<Routes>();
+  std::vector<std::shared_ptr<const Ranking>> rankings_;
+  std::vector<PeerId> routers_;  // best first
+  size_t enough_routers_ = 0;
+  uint32_t flights_ = 0;
+  // Until when it wants links to these, because it has called them. It always wants its own lane.
+  Time dense_until_;
+  Time sparse_until_;
+  std::array<Time, tuning::kLanesTried> lane_until_{};  // by step
+  Time review_at_ = kNever;
+};
+
+template <class Visit>
+void Paths::ForEachServer(const Ranking& ranking, uint32_t lane, Time now, const Visit& visit) {
+  for (const PeerId router : ranking.routers()) {
+    if (!visit(router, kAnyShard)) return;
+  }
+  if (!IsARouterUsable(now)) WantNodesForQuestions(now);
+  const Manifest& manifest = ranking.version()->manifest();
+  const ShardRange own = ShardsOf(manifest.plan, GroupForQuestions(manifest), lane);
+  for (uint32_t step = 0; step < manifest.plan.shards; ++step) {
+    const uint32_t offset = step < own.width ? (routes_->turn + step) % own.width : step;
+    const uint32_t shard = (own.first + offset) % manifest.plan.shards;
+    for (const PeerId node : ranking.ReplicasOf(shard)) {
+      if (!visit(node, shard)) return;
+    }
+  }
+}
+
+}  // namespace sheaf

@@ -1,0 +1,80 @@
+// Every constant of the read policy. None is a setting. journal/flights.md says how they were chosen.
+#pragma once
+
+#include <cstddef>
+
+#include "base/clock.h"
+#include "base/memory_ledger.h"
+
+namespace sheaf::tuning {
+
+// Servers
+
+// One that owes a reply for so long, with no sign that it is only busy, is broken.
+inline constexpr Duration kSilence = 250ms;
+// For so long, one that lacked rows is expected to lack them again.
+inline constexpr Duration kLackLasts = 10s;
+// Bounds what can pile up behind one that does not read.
+inline constexpr size_t kMostAbandoned = 256;
+// Readers leave a crowded one by chance, since leaving together would swamp the next.
+inline constexpr Duration kMeanTimeToLeave = 500ms;
+inline constexpr Duration kLeastTimeAway = 3s;
+
+// Links
+
+inline constexpr size_t kRoutersKept = 3;
+// Ahead of need, by a reader that routers serve meanwhile.
+inline constexpr size_t kDialsAtOnce = 4;
+// A link is replaced if its packets have not reached the server's machine for so long.
+inline constexpr Duration kOpenLinkIsCut = 1s;
+inline constexpr Duration kDialIsCut = 5s;
+// Or if the server has said nothing for so long. It may be its replies that are lost.
+inline constexpr Duration kLongestSilence = 10s;
+inline constexpr Duration kUnusedLinkLasts = 60s;
+// Of a reader that has lost its own.
+inline constexpr size_t kLanesTried = 3;
+
+// Calls
+
+// A call with nowhere to go tries again at this interval, for long enough that a dial can lose a packet.
+inline constexpr Duration kRetryInterval = 20ms;
+inline constexpr Duration kLongestWaitForAServer = 1500ms;
+// Asked for by one flight, and not yet received.
+inline constexpr size_t kMostBytesAwaited = size_t{8} << 20;
+// Whoever waits for others keeps one part in so many of its time, to hand over what it has.
+inline constexpr int kTimePerHandOver = 8;
+
+// Hedges
+
+inline constexpr Duration kSoonestHedge = 2ms;
+inline constexpr int kLateDeviations = 4;
+inline constexpr double kHedgesPerCall = 0.03;
+inline constexpr double kSpareHedges = 5;
+
+// Doubt
+
+inline constexpr int kTimePerQuestion = 4;
+inline constexpr size_t kOpinionsAtOnce = 4;
+inline constexpr Duration kLongestDoubt = 5s;
+
+// Boarding
+
+// Servers may hold a call for these shares of its time, and of the gap between a reader's flights.
+inline constexpr int kTimePerPatience = 12;
+inline constexpr int kGapPerPatience = 6;
+// With so many flights under way, a reader is busy: further lookups wait for company, for the window at most.
+inline constexpr size_t kQuietFlights = 2;
+inline constexpr Duration kBoardingWindow = 1ms;
+inline constexpr size_t kFullFlightBytes = size_t{4} << 20;
+
+// Admission
+
+// What a lookup counts for, beyond its rows; and for each ID at least.
+inline constexpr size_t kBytesPerLookup = size_t{4} << 10;
+inline constexpr size_t kLeastBytesPerId = 48;
+inline constexpr size_t kMostBytesInFlight = size_t{12} << 20;
+// At that limit, a lookup may wait for one part in so many of its time.
+inline constexpr int kTimePerWait = 3;
+inline constexpr MemoryPart kWaitingAnswers{.most_bytes = size_t{1} << 30, .one_in = 4};
+
+}  // namespace sheaf::tuning
