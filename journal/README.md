@@ -179,6 +179,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 |---|---|---|---|---|
 | [files-that-look-whole](files-that-look-whole.md) | 2027-01-07 | Which damaged inputs leave evidence, and which cannot be told from sound ones. | `src/input` | Stands |
 | [input-records](input-records.md) | 2027-01-08 | A trainer seals its save, and a table's input may not lose what it had. | `src/control/input_records.h`, `src/input/seal.h` | Stands, but for what a seal excuses |
+| [rerun-deltas](rerun-deltas.md) | 2027-01-10 | A model remembers its last deltas exactly, and of the rest only the latest time. | `src/control/reruns.h` | Stands |
 | [exact-seals](exact-seals.md) | 2027-01-09 | A seal's names are exact, and it records the times by which a publish judges its files. | `src/input/seal_check.h`, `src/input/sums_file.h` | Stands |
 | [inputs-that-look-alike](inputs-that-look-alike.md) | 2027-01-09 | Input with two meanings is refused, unless one is an ordinary save. | `tests/bugs` | Stands |
 | [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md) |

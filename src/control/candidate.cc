@@ -7,6 +7,7 @@
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/recovery.h"
+#include "control/reruns.h"
 
 namespace sheaf {
 namespace {
@@ -98,6 +99,7 @@ Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& dr
   const VersionRecord* current = catalog.Current(draft.model);
   Tables tables = TablesOf(current);
   for (const DraftTable& change : draft.tables) SHEAF_TRY(Apply(catalog, draft, change, tables));
+  if (current != nullptr) SHEAF_TRY(CheckIsNoRerun(catalog, *current, draft));
 
   const auto all_fit = [&](Plan plan) {
     return plan.shards == draft.plan.shards &&

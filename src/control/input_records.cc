@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "control/predecessor.h"
+#include "control/reruns.h"
 
 namespace sheaf {
 namespace {
@@ -234,7 +235,8 @@ InputRecord RecordAfter(const DraftRecord& draft, const DraftTable& table, const
           .whole_reach = news.whole_reach ? news.whole_reach : before.whole_reach,
           .delta_reach = news.delta_reach ? news.delta_reach : before.delta_reach,
           .deltas = DeltasAfter(before.deltas, news.deltas),
-          .made_ns = made_ns};
+          .made_ns = made_ns,
+          .patched_ns = PatchedNsAfter(draft, table, before.patched_ns)};
 }
 
 Status CheckRowsOfFewerFiles(const DraftRecord& draft, const std::string& table, uint64_t rows) {

@@ -229,7 +229,8 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contes
             .deletes = request.part.deletes,
             .opened = request.part.opened,
             .contested = contested || rewrites,
-            .made_ns = request.part.made_ns};
+            .made_ns = request.part.made_ns,
+            .saved_ns = request.part.saved_ns};
   if (draft.kind == DraftKind::kPublish) part.input = InputChecksum(request.sent);
   const auto note_origin = [&](const std::string& name, IdOrigin origin) {
     const DraftTable* table = draft.FindTable(name);

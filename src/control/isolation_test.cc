@@ -24,10 +24,10 @@ TEST(Isolation, EachModelRemembersItsOwnKeysAndTries) {
   catalog.models["other"].serial = 5;
   const BeginDraft request = TestCluster::Replace("published");
   const DraftRecord tried{.key = "tried", .began_at = 1};
-  RememberPublished(catalog, {.key = request.key, .fingerprint = Fingerprint(request)}, 1);
+  RememberPublished(catalog, {.key = request.key, .fingerprint = Fingerprint(request)}, 1, 0);
   RememberTry(catalog, tried);
   for (uint64_t i = 0; i < kRememberedKeys + 10; ++i) {
-    RememberPublished(catalog, {.key = Cat(i), .model = "other"}, i + 2);
+    RememberPublished(catalog, {.key = Cat(i), .model = "other"}, i + 2, 0);
     RememberTry(catalog, {.key = Cat("try ", i), .model = Cat("never made ", i)});
   }
   EXPECT_TRUE(*IsRetry(catalog, request));

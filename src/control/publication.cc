@@ -465,7 +465,7 @@ void Publication::Publish(DraftRecord& draft) {
   if (DescribeMissingCopies(term_, number).empty()) fully_copied_.insert(number);
   if (draft.kind == DraftKind::kRebalance) SetShardCount(catalog, draft.model, draft.plan.shards);
   if (!draft.hold) RememberServed(catalog, draft.model);
-  RememberPublished(catalog, draft, number);
+  RememberPublished(catalog, draft, number, term_.unix_s);
   term_.Log("published version ", number, " from ", DraftKindName(draft.kind), ' ', draft.id);
   DraftOutcome outcome;
   outcome.number = number;

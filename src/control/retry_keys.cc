@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <string>
 #include <vector>
 
 #include "base/hash.h"
+#include "control/reruns.h"
 
 namespace sheaf {
 namespace {
@@ -52,9 +54,9 @@ bool IsSpent(const Catalog& catalog, const BeginDraft& request) {
   return false;
 }
 
-// Returns the hashes of the keys that made room.
+// Returns the keys that made room.
 template <class Key>
-std::vector<uint64_t> Remember(const Catalog& catalog, std::vector<Key>& keys, const Key& key, size_t limit) {
+std::vector<Key> Remember(const Catalog& catalog, std::vector<Key>& keys, const Key& key, size_t limit) {
   std::map<uint64_t, size_t> counts = {{ModelHash(kDefaultModelName), 0}};
   for (const auto& [name, model] : catalog.models) counts[ModelHash(name)] = 0;
   size_t without_model = 0;
@@ -67,10 +69,10 @@ std::vector<uint64_t> Remember(const Catalog& catalog, std::vector<Key>& keys, c
   };
   keys.push_back(key);
   for (const Key& each : keys) ++count_for(each);
-  std::vector<uint64_t> evicted;
+  std::vector<Key> evicted;
   std::erase_if(keys, [&](const Key& each) {
     if (count_for(each)-- <= limit) return false;
-    evicted.push_back(each.key_hash);
+    evicted.push_back(each);
     return true;
   });
   return evicted;
@@ -206,6 +208,16 @@ const UsedKey* FindUsedKey(const Catalog& catalog, const DraftRef& ref) {
   return used != nullptr && !used->model_dropped ? used : nullptr;
 }
 
+const UsedKey* FindSentDelta(const Catalog& catalog, const DraftRecord& draft, int64_t saved_ns) {
+  const std::optional<uint64_t> input = InputOf(draft);
+  const uint64_t model_hash = ModelHash(draft.model);
+  for (const UsedKey& used : catalog.used_keys | std::views::reverse) {
+    if (used.model_hash != model_hash || used.model_dropped || !used.delta) continue;
+    if (used.input == input && used.delta->saved_ns >= saved_ns) return &used;
+  }
+  return nullptr;
+}
+
 void ForgetKeys(Catalog& catalog, const std::string& model, uint64_t below) {
   const auto mark = [&, hash = ModelHash(model)](auto& key, uint64_t number) {
     if (key.model_hash == hash && number < below) key.model_dropped = true;
@@ -225,13 +237,21 @@ void RememberTry(Catalog& catalog, const DraftRecord& draft) {
            {KeyHash(draft.model, draft.key), draft.began_at, ModelHash(draft.model)}, kRememberedTries);
 }
 
-void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number) {
+void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number, int64_t unix_s) {
   const uint64_t hash = KeyHash(draft.model, draft.key);
   std::erase_if(catalog.tried_keys, [&](const TriedKey& tried) { return tried.key_hash == hash; });
-  const UsedKey used{hash, number, draft.fingerprint, InputOf(draft), ModelHash(draft.model)};
+  const UsedKey used{.key_hash = hash,
+                     .number = number,
+                     .fingerprint = draft.fingerprint,
+                     .input = InputOf(draft),
+                     .model_hash = ModelHash(draft.model),
+                     .delta = DeltaToRemember(draft, unix_s)};
   std::string& spent = catalog.spent_keys;
-  for (const uint64_t evicted : Remember(catalog, catalog.used_keys, used, kRememberedKeys))
-    spent += ShortHash(evicted);
+  for (const UsedKey& evicted : Remember(catalog, catalog.used_keys, used, kRememberedKeys)) {
+    spent += ShortHash(evicted.key_hash);
+    if (evicted.delta && evicted.model_hash == used.model_hash && !evicted.model_dropped)
+      ForgetDelta(*evicted.delta, catalog.EditModel(draft.model));
+  }
   spent.erase(0, spent.size() - std::min(spent.size(), kSpentKeys * kSpentKeyBytes));
 }
 

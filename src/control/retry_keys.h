@@ -30,6 +30,9 @@ std::optional<uint64_t> BaseOfFirstTry(const Catalog& catalog, const DraftRecord
 
 // Null unless the key made a recent version of its model.
 const UsedKey* FindUsedKey(const Catalog& catalog, const DraftRef& ref);
+// The newest of its model's recent deltas that had the same rows and deletes, in files that were saved no
+// earlier, since an archive may round times down. Null if there is none.
+const UsedKey* FindSentDelta(const Catalog& catalog, const DraftRecord& draft, int64_t saved_ns);
 // For when a model is dropped. Its keys name nothing from then on, and cannot be used again.
 // With `below`, only those that made a lower number, or were first tried on one.
 void ForgetKeys(Catalog& catalog, const std::string& model, uint64_t below = UINT64_MAX);
@@ -37,7 +40,7 @@ void ForgetKeys(Catalog& catalog, const std::string& model, uint64_t below = UIN
 // For when a draft opens, and when it is published. Each model remembers its own last keys, and those that
 // are dropped or were never made share one list.
 void RememberTry(Catalog& catalog, const DraftRecord& draft);
-void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number);
+void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number, int64_t unix_s);
 
 // Stops the call `request.attempt`, and all with the key that had reached a leader by `request.before`.
 void RememberCancel(Catalog& catalog, const CancelDraft& request);

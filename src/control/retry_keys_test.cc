@@ -35,7 +35,7 @@ TEST_F(RetryKeysTest, ARebalanceToOtherLanesIsAnotherRequest) {
   for (const auto& first : choices) {
     request.lanes = first;
     Catalog catalog;
-    RememberPublished(catalog, {.key = request.key, .fingerprint = Fingerprint(request)}, 1);
+    RememberPublished(catalog, {.key = request.key, .fingerprint = Fingerprint(request)}, 1, 0);
     for (const auto& second : choices) {
       request.lanes = second;
       EXPECT_EQ(IsRetry(catalog, request).status().code(), first == second ? Code::kOk : Code::kConflict);
@@ -47,7 +47,7 @@ TEST_F(RetryKeysTest, ARebalancesKeyThatWasStoredWithoutLanesStillMatches) {
   const BeginDraft request{.key = "key", .kind = DraftKind::kRebalance, .lanes = 2};
   const uint64_t stored = Checksum(std::string_view("kind=rebalance to=0 shards=0 parts=1 base=none"));
   Catalog catalog;
-  RememberPublished(catalog, {.key = request.key, .fingerprint = static_cast<uint32_t>(stored)}, 1);
+  RememberPublished(catalog, {.key = request.key, .fingerprint = static_cast<uint32_t>(stored)}, 1, 0);
   EXPECT_TRUE(IsRetry(catalog, request).ok());
 }
 
@@ -141,7 +141,7 @@ TEST(SpentKeys, AKeyThatIsTooOldToAnswerIsRefusedAndTheirRoomIsBounded) {
   Catalog catalog;
   catalog.spent_keys.assign(6 * kSpentKeys, 'x');
   for (uint64_t number = 1; number <= kRememberedKeys + 10; ++number)
-    RememberPublished(catalog, {.key = Cat("step-", number)}, number);
+    RememberPublished(catalog, {.key = Cat("step-", number)}, number, 0);
   catalog = *Decode<Catalog>(Encode(catalog));
   EXPECT_EQ(catalog.spent_keys.size(), 6 * kSpentKeys);
   for (const char* key : {"step-1", "step-10"})
@@ -154,9 +154,9 @@ TEST(SpentKeys, AKeyThatIsTooOldToAnswerIsRefusedAndTheirRoomIsBounded) {
 TEST(SpentKeys, KnownGapAKeyIsRefusedHoweverManyHaveBeenSpentSince) {
   Catalog catalog;
   for (uint64_t number = 0; number <= kRememberedKeys; ++number)
-    RememberPublished(catalog, {.key = Cat("step-", number)}, number + 1);
+    RememberPublished(catalog, {.key = Cat("step-", number)}, number + 1, 0);
   catalog.spent_keys.resize(6 * kSpentKeys, 'x');
-  RememberPublished(catalog, {.key = "last"}, kRememberedKeys + kSpentKeys + 1);
+  RememberPublished(catalog, {.key = "last"}, kRememberedKeys + kSpentKeys + 1, 0);
   const bool is_refused = !IsRetry(catalog, {.key = "step-0"}).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
 }

@@ -66,6 +66,15 @@ int64_t LastWritten(const TableSource& table, const RecordedSums& sums) {
   return last;
 }
 
+Result<int64_t> LastModified(const TableSource& table) {
+  int64_t last = 0;
+  for (const fs::path& path : table.files) {
+    SHEAF_ASSIGN(const auto opened, OpenInputFile(path));
+    last = std::max(last, opened->stamp().modified_ns);
+  }
+  return last;
+}
+
 Result<std::optional<DeltaStamp>> StampOfDelta(const TableSource& table, const RecordedSums& sums) {
   for (const auto& [folder, seal] : sums.seals) {  // The outermost comes first.
     if (HasAll(seal.files, table.files)) return StampOfSealed(table, seal);
@@ -125,6 +134,7 @@ Result<SourceFiles> SurveySource(const TableSource& table, const RecordedSums& s
   const auto has_time = [&](const fs::path& file) { return !NamesRecord(skip, NameToSkipTime(file)); };
   if (is_delta && std::ranges::any_of(table.files, has_time)) {
     SHEAF_ASSIGN(survey.delta, StampOfDelta(table, sums));
+    SHEAF_ASSIGN(survey.saved_ns, survey.made_ns != 0 ? survey.made_ns : LastModified(table));
   }
   return survey;
 }

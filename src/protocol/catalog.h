@@ -77,8 +77,9 @@ struct InputRecord {
   std::optional<ListReach> delta_reach;
   // Its last few, oldest first. An empty one at the end stands for any other publishes since.
   std::vector<DeltaStamp> deltas;
-  int64_t made_ns = 0;  // the latest of its parts', from files or not
-  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach, deltas, made_ns)
+  int64_t made_ns = 0;     // the latest of its parts', from files or not
+  int64_t patched_ns = 0;  // when the latest delta since its rebuild was saved (control/reruns.h)
+  SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach, deltas, made_ns, patched_ns)
 
   bool operator==(const InputRecord&) const = default;
 };
@@ -178,7 +179,8 @@ struct Part {
   // The controllers' own: for sealed files, their tables' positions in the draft. None stands for all the
   // part's tables.
   std::map<SaveSpan, std::vector<uint16_t>> saves;
-  SHEAF_FIELDS(upload, upserts, deletes, input, unused, opened, contested, ids, made_ns, saves)
+  int64_t saved_ns = 0;  // the latest SourceFiles::saved_ns of its tables
+  SHEAF_FIELDS(upload, upserts, deletes, input, unused, opened, contested, ids, made_ns, saves, saved_ns)
 };
 
 // What a publish said of its rows, by table.
@@ -283,6 +285,13 @@ struct DraftOutcome {
   SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt, model, held, model_dropped)
 };
 
+// A published delta that came from files (control/reruns.h).
+struct SentDelta {
+  int64_t saved_ns = 0;  // by the trainer's clock
+  int64_t published_unix_s = 0;
+  SHEAF_FIELDS(saved_ns, published_unix_s)
+};
+
 // The retry key of a published version.
 struct UsedKey {
   uint64_t key_hash = 0;
@@ -291,7 +300,8 @@ struct UsedKey {
   std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
   uint64_t model_hash = 0;        // 0 for the default model
   bool model_dropped = false;
-  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, model_dropped)
+  std::optional<SentDelta> delta;
+  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, model_dropped, delta)
 };
 
 // The retry key of a publish that began and has not been published.
@@ -337,8 +347,9 @@ struct ModelRecord {
   uint64_t meta_changed_in = 0;
   uint64_t first = 0;                   // a named model's first number; 0 if an earlier release published it
   std::optional<uint32_t> predecessor;  // the serial of the model that its first version took after
+  int64_t forgotten_ns = 0;             // no delta that has left `used_keys` was saved later
   SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
-               meta_changed_in, first, predecessor)
+               meta_changed_in, first, predecessor, forgotten_ns)
 };
 
 // A change that someone made, for `sheaf history`.
@@ -428,7 +439,7 @@ struct Catalog {
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
                commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
-               skipped_earlier, reservations, spent_keys)
+               skipped_earlier, reservations, spent_keys, default_model.forgotten_ns)
 
   // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
   NumberSet Skipped() const;

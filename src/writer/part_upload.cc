@@ -152,6 +152,7 @@ void PartUpload::NoteWhenMade(const Input& input) {
     int64_t made_ns = table.rows > 0 ? began_ns_ : 0;
     if (table.files && table.files->made_ns != 0) made_ns = table.files->made_ns;
     part_.made_ns = std::max(part_.made_ns, made_ns);
+    if (table.files) part_.saved_ns = std::max(part_.saved_ns, table.files->saved_ns);
   }
 }
 

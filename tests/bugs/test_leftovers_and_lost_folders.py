@@ -85,10 +85,7 @@ def test_a_delta_of_nothing_but_a_leftover_is_refused(shared: Cluster, tmp_path:
     )
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the catalog remembers only a few")
-
-
-@pytest.mark.parametrize(("by_draft", "later"), [pytest.param(False, 4, marks=FORGOTTEN), (True, 1)])
+@pytest.mark.parametrize(("by_draft", "later"), [(False, 4), (True, 1)])
 def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
     shared: Cluster, tmp_path: Path, by_draft: bool, later: int
 ) -> None:
@@ -121,6 +118,9 @@ def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
     with sheaf.Client(shared) as client:
         served = client.lookup({table: [1]}, deadline_ms=10_000)[table].tobytes()
     must_hold(served == rows[1], "an old row replaced a newer one")
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the catalog remembers only a few")
 
 
 @pytest.mark.parametrize("part", [0, pytest.param(1, marks=FORGOTTEN)])

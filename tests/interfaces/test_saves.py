@@ -650,3 +650,46 @@ def test_a_new_partition_excuses_only_the_loss_of_a_whole_one(job: Job, lost: st
             publish()
     else:
         assert publish()
+
+
+@pytest.mark.parametrize("by_draft", [False, True])
+@pytest.mark.parametrize("ending", ["seal", "seal --as-is", "marker", "nothing"])
+def test_a_rerun_delta_undoes_no_later_one(job: Job, ending: str, by_draft: bool) -> None:
+    def send(number: int, *flags: str) -> str:
+        return job.send(Send((f"delta{number}",), delta=True, by_draft=by_draft), *flags)
+
+    job.rebuild()
+    for number in range(7):
+        job.write(f"delta{number}/t", number)
+        if ending == "marker":
+            (job.out / f"delta{number}/_SUCCESS").touch()
+        elif ending != "nothing":
+            assert not job.command(*ending.split(), job.out / f"delta{number}")
+        assert not send(number)
+    assert not send(6)
+    for older in 5, 0:
+        assert "already made version" in send(older)
+    job.must_serve_its_rows(Send())
+
+    job.rebuild()
+    assert not send(5) + send(6)
+    assert "--skip '*:time'" in send(5)
+    assert not send(5, "--skip", "*:time")
+    job.rows["t", 0] = 5
+    job.must_serve_its_rows(Send())
+
+
+def test_nor_does_one_of_parquet(job: Job) -> None:
+    def send(number: int) -> None:
+        sheaf.publish_parquet(job.cluster, {"t": job.out / f"{number}"}, model=job.model, delta=True)
+
+    job.rebuild()
+    for number in range(2):
+        (folder := job.out / f"{number}").mkdir(parents=True)
+        pq.write_table(
+            pa.table({"id": [0], "vector": [np.full(4, number, np.float32)]}), folder / "a.parquet"
+        )
+        sheaf.seal(folder)
+        send(number)
+    with pytest.raises(sheaf.ConflictError, match="would undo"):
+        send(0)

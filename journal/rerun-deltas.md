@@ -1,0 +1,52 @@
+# A rerun delta undoes no later one
+
+2027-01-10
+
+## The problem
+
+Sealed deltas 1, 2 and 1 again all succeeded, and the third brought back the rows that the second had changed. A scheduler does that whenever it
+reruns a task that has no `--key`. The table's record knew the files, but [let the very save be replayed](bugs/leftover-delta-sent-again.md), for the sake of replays after a rebuild.
+
+The guard must also outlast an online trainer: eight versions a second from many writers, for a day. That is 691,200 versions.
+
+## The options
+
+| Option | Room | Outcome |
+|---|---|---|
+| Refuse one of the table's last four stamps | None more | It lapses after half a second of such a trainer. More stamps are paid for in each table of each retained version. |
+| A six-byte hash of every delta for a day | 4.1 MB | Each witness syncs the whole catalog at every save, and the guard still lapses in silence. Not built. |
+| Refuse any delta that is older than the table's last | 8 bytes a table | Two writers overtake each other all the time. Not built. |
+| A latest time for each writer | 16 bytes a writer | Nothing names a writer. Its host and folder change with each rerun, and many writers share a certificate. Not built. |
+| Refuse the same rows twice, whatever their files | None more | Deleting an ID, adding it and deleting it again is ordinary. Not built. |
+| **Remember the last 2,000 exactly, and of the rest only the latest time** | 21 bytes a key, so 42 KB a model, and 8 bytes a table | **Chosen.** |
+
+It is the replay window of network protocols. What has left the window is not forgotten but summed up: a delta that was saved no later than that time is refused, and told that it *may*
+have been published. So the guard holds for any number of writers, at any rate, for ever. What the rate shortens is the time for which a *new* delta may wait:
+until 2,000 versions have passed with later deltas, which is 250 s at eight a second, and 83 days at one an hour. It is then refused with a flag, which is the safe side.
+
+The window is the list of retry keys, which already had each version's checksum of its input. So nothing more is read or hashed, and it covers Parquet, S3 and drafts of many parts, sealed or not.
+A delta's time is that of the seal that first had its files, or else the files' own.
+
+## What still passes
+
+Each table records when its latest delta was saved. A rebuild clears that, and a rollback restores it with the rows. Only a delta that is older than this is looked at. So these need no flag:
+
+- A replay in order, after a rebuild or a rollback. After a rollback, only the withdrawn deltas are free.
+- The last delta again, as after an unknown outcome.
+- An hourly table's late delta, beside another table's stream.
+- The same rows, saved anew.
+
+## Wrong guesses
+
+- I first compared with the newest version that had the same rows. If a program had since sent those rows from memory, that hid the files' own entry. A test showed it.
+- A writer whose clock is an hour ahead would have moved the window's time into the future, and stopped all the others. That time is now held to the moment of each publish.
+  Such a writer's own reruns pass if they come after its entry has left the window, and before the hour is over.
+
+## What is left
+
+- The refusal comes at the commit, since only then are the rows' checksums known. A dry run misses it. The check is part of composing a version, so it will be repeated when a delta is laid on a later base.
+- Arrays have no time, and files that a rerun writes again have a new one. They look like new changes, and need a key. So does a rerun of only some of a delta's tables.
+- The first old delta after a rebuild looks like a replay.
+- Keys have no time either, so for arrays a day needs the 4.1 MB, and a catalog that is synced in pieces. Random keys need not be kept beyond the window.
+
+**Tests.** `src/control/reruns_test.cc`, and `test_a_rerun_delta_undoes_no_later_one`.
