@@ -85,12 +85,9 @@ class Suspicion {
     if (SpeaksOfScales(rest) && (named || quantised)) return scales;
     if (incomplete && CouldListIds(other, rest, inside)) {
       const std::string_view list = table_.numbered ? "ids" : "deleted";
-      return says(table_.numbered ? "the IDs" : "deletes",
-                  other.words.contains("mch")
-                      ? Cat("it has managed collisions, so save the raw IDs as '", source,
-                            ".ids' and their rows, in the same order, as '", source, ".weight'")
-                      : Cat("save them as ", list, ".npy in the table's folder, or as a tensor '", source,
-                            ".", list, "'"));
+      return says(
+          table_.numbered ? "the IDs" : "deletes",
+          Cat("save them as ", list, ".npy in the table's folder, or as a tensor '", source, ".", list, "'"));
     }
     if (quantised && CouldDecode(other, inside)) return scales;
     return std::nullopt;
@@ -266,7 +263,22 @@ bool Bystanders::Skips(const fs::path& entry) {
   return true;
 }
 
+void Bystanders::NoteIfItRemaps(const ArrayFile& tensor) {
+  if (const std::optional<std::string> table = TableRemappedBy(tensor.tensor))
+    remappings_.try_emplace(*table, tensor.Name());
+}
+
+Status Bystanders::CheckIsNotRemapped(const std::string& source) const {
+  const auto map = remappings_.find(LastStepOf(source));
+  if (map == remappings_.end()) return {};
+  return Error(Code::kInvalidArgument, map->second, " shows that TorchRec maps the IDs of table '", source,
+               "' to other rows, as for managed collisions, so row i is not ID i. Save the rows that are in "
+               "use as '",
+               source, ".weight', and their raw IDs, in the same order, as '", source, ".ids'");
+}
+
 bool Bystanders::Skips(const ArrayFile& tensor) {
+  NoteIfItRemaps(tensor);
   const auto skips = [&](const std::string& pattern) { return Matches(pattern, tensor.path, tensor.tensor); };
   if (std::ranges::none_of(skip_, skips)) return false;
   skipped_.emplace_back(tensor.tensor);
@@ -324,6 +336,7 @@ void Bystanders::LookInto(const fs::path& file, const std::string& top, bool amo
   Result<TensorFile> opened =
       IsTensorFile(file) || IsTorchFile(file) ? DescribeTensors(file) : Error(Code::kNotFound, "");
   if (!opened.ok()) return common_.push_back(std::move(whole));
+  for (const ArrayFile& array : opened->arrays) NoteIfItRemaps(array);
   std::erase_if(opened->arrays, [&](const ArrayFile& array) { return MatchesAny(skip_, array.tensor); });
   AddEach(NameTensors(opened->arrays), &whole, common_);
 }

@@ -71,6 +71,9 @@ class Bystanders {
   Status CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool delta,
                             const std::set<std::string>& read) const;
 
+  // For a table without IDs, by its name in the files. No flag excuses a map that was seen, even if skipped.
+  Status CheckIsNotRemapped(const std::string& source) const;
+
   // These files, which were set aside, have been read after all.
   void MarkUsed(const std::set<std::filesystem::path>& normal_paths);
 
@@ -80,9 +83,11 @@ class Bystanders {
   // `top` is the folder of the input in which the file lies, at any depth, or empty.
   void LookInto(const std::filesystem::path& file, const std::string& top, bool among_vectors = false);
   void LookIntoFolder(const std::filesystem::path& folder, const std::string& top, int depth);
+  void NoteIfItRemaps(const ArrayFile& tensor);
 
   std::set<std::string> skip_;
   std::map<std::string, std::set<std::filesystem::path>> protected_;
+  std::map<std::string, std::string, std::less<>> remappings_;  // Their places, by TableRemappedBy.
   std::vector<Bystander> common_;
   std::map<std::filesystem::path, std::vector<Bystander>> by_owner_;
   std::map<std::pair<std::filesystem::path, std::string>, HeaderNote> first_notes_;  // By series and key.

@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kTorchRecPrefix = "embedding_bags.";
 constexpr std::string_view kPackedWeight = "._packed_params._packed_weight";
+constexpr std::string_view kCollisionModules = "_managed_collision_modules.";
+constexpr std::string_view kPruningMap = "_itp_address_lookup";
 
 bool HasRole(const Tensor& tensor, ArrayRole role) { return tensor.name.role == role; }
 
@@ -89,6 +91,19 @@ TensorName ParseTensorName(const ArrayFile& tensor) {
     table.remove_prefix(at + kTorchRecPrefix.size());
   }
   return {.table = std::string(table), .module = std::string(module), .role = role};
+}
+
+std::string_view LastStepOf(std::string_view name) { return name.substr(name.rfind('.') + 1); }
+
+std::optional<std::string> TableRemappedBy(std::string_view tensor) {
+  if (const size_t at = tensor.rfind(kCollisionModules); at != std::string_view::npos) {
+    tensor.remove_prefix(at + kCollisionModules.size());
+    return std::string(tensor.substr(0, tensor.find('.')));
+  }
+  const std::string_view last = LastStepOf(tensor);
+  if (last.ends_with(kPruningMap)) return std::string(last.substr(0, last.size() - kPruningMap.size()));
+  if (!last.starts_with("_mch_") && !last.starts_with("_hash_zch_")) return std::nullopt;
+  return std::string(LastStepOf(tensor.substr(0, tensor.rfind('.'))));
 }
 
 std::vector<Tensor> NameTensors(const std::vector<ArrayFile>& arrays, const IsChosenName& is_chosen) {

@@ -34,6 +34,11 @@ struct TensorName {
 // So is a quantised module's "user._packed_params._packed_weight". The names in an export are kept whole.
 TensorName ParseTensorName(const ArrayFile& tensor);
 
+// If the tensor is TorchRec's map from IDs to a table's rows, as for managed collisions or pruning: the last
+// step of that table's name.
+std::optional<std::string> TableRemappedBy(std::string_view tensor);
+std::string_view LastStepOf(std::string_view name);
+
 struct Tensor {
   TensorName name;
   ArrayFile array;

@@ -435,7 +435,11 @@ Status CheckBystanders(const fs::path& path, const Bystanders& bystanders, const
     const auto& [source, folder, parts] = found.at(table.name);
     chosen.push_back({&table, source, folder, {table.rows}, ShowsItsScales(found.at(table.name))});
     for (const PartFiles& part : parts) {
-      if (part.vectors) chosen.back().lengths.insert(part.vectors->layout.rows());
+      if (!part.vectors) continue;
+      chosen.back().lengths.insert(part.vectors->layout.rows());
+      if (!table.numbered) continue;
+      SHEAF_TRY(bystanders.CheckIsNotRemapped(source));
+      SHEAF_TRY(bystanders.CheckIsNotRemapped(ParseTensorName(*part.vectors).table));
     }
   }
   ForEachArray(found, [&](const ArrayFile& array) { read.insert(array.tensor); });

@@ -12,6 +12,7 @@ namespace {
 using ::testing::AllOf;
 using ::testing::EndsWith;
 using ::testing::HasSubstr;
+using ::testing::Not;
 
 // Everything that would be published, as "table: id=row -deleted", or else the error.
 std::string Contents(const std::string& path, const FolderOptions& options = {}) {
@@ -237,11 +238,33 @@ TEST(VersionFolderTest, AStateDictGivesItsTablesOnlyWhenTheyAreChosen) {
             "item: 9=ef; user: 0=ab 1=cd");
 }
 
-TEST(VersionFolderTest, IdsUnderAnotherNameAreNeverSkipped) {
-  Folder folder;
-  folder.Put("m.safetensors", Safetensors({{"user.weight", "U8", "1,2", "ab"},
-                                           {"mc.user._mch_sorted_raw_ids", "I64", "1", Raw<int64_t>({9})}}));
-  EXPECT_THAT(Contents(folder, {.only = {"user"}}), HasSubstr("may hold the IDs"));
+TEST(VersionFolderTest, NoFlagNumbersATableWhoseIdsTorchRecMaps) {
+  const std::string nine = Raw<int64_t>({9});
+  const auto refusal = AllOf(HasSubstr("row i is not ID i"), Not(HasSubstr("--")));
+  for (const char* map :
+       {"mc._managed_collision_collection._managed_collision_modules.user._mch_sorted_raw_ids",
+        "_managed_collision_modules.user._hash_zch_identities", "mc.user._mch_sorted_raw_ids",
+        "ebc._itep_module.user_itp_address_lookup"}) {
+    for (const std::string weight : {"m.embedding_bags.user.weight", "m.embeddings.user.weight"}) {
+      Folder folder;
+      folder.Put("m.safetensors", Safetensors({{weight, "F16", "1,2", "abcd"},
+                                               {"item", "F16", "1,1", "cd"},
+                                               {map, "I64", "1", nine}}));
+      EXPECT_THAT(Contents(folder, {.only = {"user"}}), refusal) << map;
+      EXPECT_THAT(Contents(folder, {.only = {"renamed=user"}, .skip = {map}}), refusal) << map;
+      EXPECT_EQ(Contents(folder, {.only = {"item"}, .skip = {map}}), "item: 0=cd") << map;
+
+      folder.Put("m.safetensors", Safetensors({{weight, "F16", "1,2", "abcd"}}));
+      folder.Put("maps.safetensors", Safetensors({{map, "I64", "1", nine}}));
+      EXPECT_THAT(Contents(folder.path() + "/m.safetensors", {.only = {"user"}, .skip = {map}}), refusal)
+          << map;
+    }
+    Folder folder;
+    folder.Put(
+        "m.safetensors",
+        Safetensors({{"user", "F16", "1,1", "ab"}, {"user.ids", "I64", "1", nine}, {map, "I64", "1", nine}}));
+    EXPECT_EQ(Contents(folder, {.only = {"user"}}), "user: 9=ab") << map;
+  }
 }
 
 TEST(VersionFolderTest, AnyListThatMayBeTheIdsOfAChosenTableIsUsedOrRefused) {
