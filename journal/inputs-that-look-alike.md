@@ -16,7 +16,6 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | A renamed folder below a seal | A job saves vectors into a new folder, links its fixed IDs in, and removes the last. | It renames the last folder, saves vectors over it, and dies before its IDs. | Saving into an empty folder. |
 | A file that is gone beside a lone one | An old checkpoint is removed, and the best is published. | The file had its IDs, or another rank's rows. | A folder for each table, or a served table's IDs and size. |
 | A plain list that is cut at a line | A job saves one table of two, and lists it. | A job saves both. The copy loses the second, with its lines. | A seal counts its files, and no plain list can now take its place. |
-| A sorted range index | pandas saves rows under the IDs 500 to 559. | Those rows in another order were sorted into this one by pyarrow, which kept the range. | `index=True`. The notice says that the order is trusted. The expected failure compares both files' bytes, as does the next. |
 | Copies or columns named as parts | Two ranks save four rows of two values each, as `vectors-0-of-2.npy` and `vectors-1-of-2.npy`. | They save the column halves of four rows of four values. | A served table's shape, IDs, or a tensor called `weight`. |
 | Other bytes under `--dtype` | 24 bytes are 16 codes, a scale and a bias. | The scale comes first. Any bytes are valid codes, and nearly any are valid floats. | TorchRec's names are refused, several tables must be named, and a predecessor's type is kept. |
 | Rows that `d8e12f5` misnumbered | A trainer gave the IDs 0 and 1. | The release numbered the rows itself. It stored the same IDs, and no origin. | Publishing the table again. |
@@ -28,6 +27,7 @@ In the next pairs the refusal is the lesser harm, and [the manual](../docs/refer
 | Sheaf sees | The sound run | The broken run |
 |---|---|---|
 | New vectors, and the previous seal's IDs | The IDs are fixed, and are left or [copied with their time](bugs/seal-refuses-copied-ids.md). | The job died before its IDs, perhaps in a restored folder. |
+| A pandas index that is stored as a range. Until 0.3.0 it was trusted. Files of several row groups already needed a column, so few jobs need the keyword. | pandas saved the rows in that order. | pyarrow sorted them, and kept the range. The test compares both files' bytes. |
 | A new part beside the previous seal's | The table grows by parts. | The job has one more rank, and only that one wrote. |
 | An old `k=b` beside a new `k=a` | Each partition has its own job. | The writer b wrote nothing. |
 | A delta from before its table's last change, under a new seal | It waited, and is still wanted. | The job wrote no delta this time. |

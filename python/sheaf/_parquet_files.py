@@ -48,11 +48,11 @@ class ParquetFiles:
         self._id_column = table.id_column
         self._vector_column = table.vector_column
         self._narrow_float64 = table.narrow_float64
+        self._trusts_range_index = table.trust_range_index
         self._folder = ParquetFolder(Path(table.path), table._skips, table._patterns(), opened)
         self._others = OtherColumns((table.id_column, table.vector_column), table._skips)
         self.origin = str(table.path)
         self.parts: list[Path] = []  # those with rows
-        self._by_position: list[Path] = []  # those whose IDs are a range
         self.rows = 0
         self.dim = 0
         self.dtype: ElementType = "float32"
@@ -78,7 +78,6 @@ class ParquetFiles:
         self.dated = self._folder.parts, skip if self.rows and table.expected_rows is None else {"*:time"}
         unused = [entry for entry in self._folder.not_data if _native.normal_path(entry) not in used]
         opened.pass_over(unused + self._folder.by_products, "not data")
-        opened.pass_over(self._by_position, "whether the rows are still in the order of their pandas index")
         opened.pass_over(sorted(self._others.names), f"other columns of table {name!r}")
 
     def chunks(self) -> Iterator[Chunk]:
@@ -174,14 +173,19 @@ class ParquetFiles:
                 f"the index {self._id_column!r} is stored only as a range, and nothing shows that the "
                 "rows are still in its order: save it as a column, with index=True"
             )
+        # Sorted by pyarrow, a file has the same bytes as one whose rows were saved in that order.
+        if ids is not None and not self._trusts_range_index:
+            raise InvalidArgumentError(
+                f"the index {self._id_column!r} is stored only as a range, so rows that were sorted since "
+                "would get other IDs: save it as a column, with index=True. If pandas itself wrote this "
+                "file, pass ParquetTable(path, trust_range_index=True)"
+            )
         return ids
 
     def _add(self, part: Path, file: Any) -> None:
         schema = file.schema_arrow
         if self._range_index(file) is None:
             _check_id_type(_type_of(schema, self._id_column, "id_column"))
-        else:
-            self._by_position.append(part)
         dtype = self._element_type(_type_of(schema, self._vector_column, "vector_column"))
         if not self.parts:
             if (batch := next(file.iter_batches(1, columns=[self._vector_column]), None)) is None:

@@ -26,6 +26,8 @@ class ParquetTable:
     narrow_float64: bool = False
     # Shell patterns for the names of the files, folders and columns that are not to be read.
     skip: Sequence[str] = ()
+    # You vouch that rows whose pandas index is stored only as a range have not moved since pandas saved them.
+    trust_range_index: bool = False
 
     def _open(self, name: str, opened: _native.Input) -> "ParquetFiles":
         try:

@@ -25,6 +25,7 @@ IDS = np.arange(500, 500 + ROWS)
 VECTORS = np.arange(ROWS * 4, dtype=np.uint8).reshape(ROWS, 4)
 JOB, OTHER_JOB = "3e9b7f52-0c41-4d6a-b1a7-52c8e0d4f913", "a04d11c7-62fe-4b09-8c35-9d7e1b20c6aa"
 COUNTED = {"expected_rows": ROWS}
+TRUSTED = COUNTED | {"trust_range_index": True}
 
 # Writes an export into an empty folder.
 Export: TypeAlias = Callable[[Path], object]
@@ -255,8 +256,8 @@ WHOLE: dict[str, tuple[Export, dict[str, Any]]] = {
     "names_with_a_count": (parts(*HUB), {}),
     "names_counted_from_one": (parts("emb-1-of-2.parquet", "emb-2-of-2.parquet"), {}),
     "page_checksums": (checksummed_pages, COUNTED),
-    "pandas_range_index": (range_index(500, 560, 1, frame()), COUNTED),
-    "pandas_falling_index": (range_index(559, 499, -1, frame().sort_by([("id", "descending")])), COUNTED),
+    "pandas_range_index": (range_index(500, 560, 1, frame()), TRUSTED),
+    "pandas_falling_index": (range_index(559, 499, -1, frame().sort_by([("id", "descending")])), TRUSTED),
     "word_in_a_uuid": (lambda folder: spark(folder, [spark_name(0, JOB.replace("0c41", "dead"))]), {}),
     "word_in_a_hash": (steps(parts("part-0-7dead41c.parquet", "part-1-20571938.parquet"), DONE), {}),
     "uuid_for_each_part": (lambda folder: spark(folder, [spark_name(0), spark_name(1, OTHER_JOB)]), {}),
@@ -307,12 +308,12 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
     "marker_of_an_earlier_run": (steps(parts(*DASK), DONE, finished_at(0)), {}, "was written after"),
     "pandas_index_of_reordered_groups": (
         range_index(500, 560, 1, frame(), row_group_size=30),
-        COUNTED,
+        TRUSTED,
         "index=True",
     ),
     "pandas_index_of_sorted_rows": (
         range_index(500, 560, 1, frame(rank=IDS), sorting_columns=[pq.SortingColumn(1)]),
-        COUNTED | {"skip": ["rank"]},
+        TRUSTED | {"skip": ["rank"]},
         "index=True",
     ),
     "spark_empty_partition_or_lost_part": (WHOLE["spark_empty_partition"][0], {}, "expected_rows"),
@@ -417,7 +418,7 @@ REFUSED: dict[str, tuple[Export, dict[str, Any], str]] = {
     "counts_disagree": (steps(parts(*HUB), stale("train-00003-of-00004.parquet")), {}, "disagree"),
     "one_number_twice": (steps(parts(*HUB), stale("train-00001-of-00003-0.parquet")), {}, "two files"),
     "part_beyond_the_count": (steps(parts(*HUB), stale("train.parquet")), {}, "none of the parts"),
-    "pandas_index_of_other_rows": (range_index(0, 100, 1, frame()), COUNTED, "range of 100 IDs"),
+    "pandas_index_of_other_rows": (range_index(0, 100, 1, frame()), TRUSTED, "range of 100 IDs"),
     "spark_lost_middle_part": (steps(spark, lose("*part-00001*")), {}, "part before part-00002"),
     "spark_lost_first_part": (steps(parts(spark_name(1)), DONE), {}, "part before part-00001"),
     "spark_lost_part_of_one_job": (
@@ -680,15 +681,12 @@ def test_a_deltas_settings_may_hold_deletes(cluster: Cluster, table: str, tmp_pa
     sheaf.publish_parquet(cluster, {table: sheaf.ParquetTable(tmp_path, skip=["meta.json"])}, delta=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="nothing in the file shows that its rows have moved"
-)
 def test_a_range_index_of_sorted_rows_is_refused(cluster: Cluster, table: str, tmp_path: Path) -> None:
     range_index(500, 560, 1, frame().sort_by([("id", "descending")]))(tmp_path)
     sound = pa.table({"id": IDS, "vector": list(VECTORS[::-1].astype("float32"))})
     range_index(500, 560, 1, sound)(tmp_path / "sound")
     assert (tmp_path / "frame.parquet").read_bytes() == (tmp_path / "sound/frame.parquet").read_bytes()
-    with pytest.raises(sheaf.InvalidArgumentError):
+    with pytest.raises(sheaf.InvalidArgumentError, match="trust_range_index"):
         sheaf.publish_parquet(cluster, {table: tmp_path / "frame.parquet"}, dry_run=True)
 
 
