@@ -184,6 +184,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [inputs-that-look-alike](inputs-that-look-alike.md) | 2027-01-09 | Input with two meanings is refused, unless one is an ordinary save. | `tests/bugs` | Stands |
 | [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md) |
 | [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
+| [declared-numbering](declared-numbering.md) | 2027-01-10 | Only what has a value for each row is taken for IDs, and `--numbered` settles the rest. | `src/input/bystanders.h` | Stands |
+| [casting](casting.md) | 2027-01-10 | Rows are converted a chunk at a time, between any source and any use, with PyTorch's bits. | `src/input/conversion.h`, `src/input/float_rows.h` | Stands |
 | [reading-pytorch](reading-pytorch.md) | 2027-01-07 | Pickles are parsed as data. | `src/input/pickle.h` | Stands |
 | [reading-s3](reading-s3.md) | 2027-01-07 | S3 is a second storage under the same readers. | `src/s3` | Stands |
 | [diff-and-export](diff-and-export.md) | 2027-01-07 | One listing call serves diffs and exports. | `src/writer/table_diff.h` | Stands |

@@ -140,15 +140,22 @@ struct PerTable {
 struct FolderOptions {
   // Whether the tables patch the served ones. Only then may they have deletes.
   bool delta = false;
-  // What files without a type or a header hold. Nothing is converted: a contradiction is an error.
+  // What files without a type or a header hold. This converts nothing: a contradiction is an error.
   PerTable<ElementType> types;
   PerTable<uint32_t> dims;
   // The tables to read; empty for all. "NAME=SOURCE" publishes the files' table SOURCE as NAME, which is then
-  // its name above too.
+  // its name above too. A * stands for any text without a dot.
   std::set<std::string> only;
   // Shell patterns for the names of files, folders and tensors to pass over. Without them, whatever could be
   // data and would not be read stops the publish.
   std::set<std::string> skip;
+  // Converts tables of floats as they stream, with the bits that PyTorch gives, to a float or a row-wise
+  // type. A finite value that would overflow is refused. So is a NaN or an infinity, for a row-wise type.
+  PerTable<ElementType> casts;
+  // Refuses a row with a NaN or an infinity.
+  bool check_finite = false;
+  // Declares that row i has the ID i in each table without IDs, so that nothing beside it is taken for them.
+  bool numbered = false;
 };
 
 // Streams one part of a draft straight to the shard nodes, in memory that does not grow with the table. One

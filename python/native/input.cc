@@ -25,6 +25,7 @@
 
 #include "base/file.h"
 #include "input/checkpoint.h"
+#include "input/conversion.h"
 #include "input/listing.h"
 #include "input/markers.h"
 #include "input/not_data.h"
@@ -105,10 +106,16 @@ void Construct(Input* self, bool delta, std::vector<std::string> drop) {
 }
 
 void Scan(Input& self, const Path& path, const std::map<std::string, uint8_t>& types,
-          const std::map<std::string, uint32_t>& dims, std::set<std::string> only,
-          std::set<std::string> skip) {
-  const FolderOptions options{self.delta, PerTableOf<ElementType>(types), PerTableOf<uint32_t>(dims),
-                              std::move(only), std::move(skip)};
+          const std::map<std::string, uint32_t>& dims, std::set<std::string> only, std::set<std::string> skip,
+          const std::map<std::string, uint8_t>& casts, bool check_finite, bool numbered) {
+  const FolderOptions options{.delta = self.delta,
+                              .types = PerTableOf<ElementType>(types),
+                              .dims = PerTableOf<uint32_t>(dims),
+                              .only = std::move(only),
+                              .skip = std::move(skip),
+                              .casts = PerTableOf<ElementType>(casts),
+                              .check_finite = check_finite,
+                              .numbered = numbered};
   Input scanned = *RunWithoutGil([&] { return ScanVersionFolder(path, options, Interrupted); });
   scanned.drop = std::move(self.drop);
   self = std::move(scanned);
@@ -213,6 +220,10 @@ void CheckScales(const Input& self) {
   for (const InputTable& table : self.tables) RaiseIfFailed(CheckHasNoOtherScales(table, self.tables));
 }
 
+void Convert(Input& self, const std::map<std::string, uint8_t>& casts, bool check_finite) {
+  RaiseIfFailed(ConvertInput(PerTableOf<ElementType>(casts), check_finite, self));
+}
+
 void PassOver(Input& self, const Paths& entries, const std::string& reason) {
   NotePassedOver(entries, reason, self.passed_over);
 }
@@ -292,6 +303,7 @@ void BindInput(nb::module_& module) {
       .def("check_files", CheckFiles, nb::arg("quickly") = false)
       .def("check_markers", CheckMarkers)
       .def("check_scales", CheckScales)
+      .def("convert", Convert)
       .def("pass_over", PassOver)
       .def("dry_run", Try)
       .def("publish", Publish)

@@ -26,7 +26,7 @@ from sheaf.parquet import ParquetTable
 from sheaf.publishing import WholePublishOptions, publish, publish_files, publish_parquet, seal
 from sheaf.result import LookupResult, RowStatus, Timing
 from sheaf.rollout import ModelInfo, discard, drop_model, models, pin, promote, rollback, unpin, watch_models
-from sheaf.verifying import verify
+from sheaf.verifying import verify, verify_files
 from sheaf.writer import Draft, Drop, PartWriter, Patch, PublishOptions, Replace
 
 __all__ = [
@@ -76,5 +76,6 @@ __all__ = [
     "seal",
     "unpin",
     "verify",
+    "verify_files",
     "watch_models",
 ]

@@ -175,16 +175,19 @@ def packed_dim(declared: ElementType, found: str, columns: int) -> int:
     """The dimension of a row-wise type whose rows are `columns` values of the type `found`."""
     if found != "uint8":
         raise InvalidArgumentError(
-            f"the vectors are {found}, but packed rows of {declared} are uint8; Sheaf never converts values"
+            f"the vectors are {found}, but packed rows of {declared} are uint8; "
+            "dtype never converts, but cast does"
         )
     return _native.packed_dim(element_type_number(declared), columns)
 
 
-def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[np.uint8], int, ElementType]:
+def as_rows(
+    vectors: ArrayLike, declared: ElementType | None, narrows: bool = False
+) -> tuple[NDArray[np.uint8], int, ElementType]:
     """The bytes of a matrix, little-endian and row by row, with its dimension and element type.
 
     `declared` names the type of raw bits: 2-byte integers or voids that hold bfloat16 or float16, or uint8
-    that holds packed rows.
+    that holds packed rows. With `narrows`, float64 is rounded to float32.
     """
     if _is_tensor(vectors):
         import torch
@@ -201,6 +204,8 @@ def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[n
     if array.ndim != 2:
         raise InvalidArgumentError(f"vectors must have the shape [rows, dim], not {array.shape}")
 
+    if narrows and found == "float64":
+        array, found = as_float32(array), "float32"
     if declared in ROWWISE_TYPES:
         dim = packed_dim(declared, found, array.shape[1])
         return np.ascontiguousarray(array).view(np.uint8), dim, declared
@@ -208,11 +213,15 @@ def as_rows(vectors: ArrayLike, declared: ElementType | None) -> tuple[NDArray[n
     if raw and declared in ("bfloat16", "float16"):
         found = declared
     if declared not in (None, found):
-        raise InvalidArgumentError(f"the vectors are {found}, not {declared}; Sheaf never converts values")
+        raise InvalidArgumentError(
+            f"the vectors are {found}, not {declared}; dtype never converts, but cast does"
+        )
     for element_type in ELEMENT_TYPES:
         if element_type == found:
             if array.dtype.byteorder == ">":
                 array = array.byteswap()
             return np.ascontiguousarray(array).view(np.uint8), array.shape[1], element_type
     hint = "pass dtype='bfloat16' if that is what they hold" if raw else "convert them yourself first"
+    if found == "float64":
+        hint += ", or publish with cast='float32'"
     raise InvalidArgumentError(f"vectors must be {', '.join(ELEMENT_TYPES[:-2])}, not {found}: {hint}")

@@ -134,11 +134,22 @@ class RecordedSums:
 
 class Input:
     def __init__(self, delta: bool, drop: Sequence[str], /) -> None: ...
-    # Reads a version folder's headers, in place of any tables added so far. In `types` and `dims`, the
+    # Reads a version folder's headers, in place of any tables added so far. In the mappings, the
     # name "" stands for all tables.
     def scan(
-        self, path: str, types: Mapping[str, int], dims: Mapping[str, int], only: set[str], skip: set[str], /
+        self,
+        path: str,
+        types: Mapping[str, int],
+        dims: Mapping[str, int],
+        only: set[str],
+        skip: set[str],
+        casts: Mapping[str, int],
+        check_finite: bool,
+        numbered: bool,
+        /,
     ) -> None: ...
+    # Casts and checks the tables that have been added, as they are read.
+    def convert(self, casts: Mapping[str, int], check_finite: bool, /) -> None: ...
     # The source has `chunks()`, which yields a place's name, IDs and the rows' bytes.
     def add_table(
         self,

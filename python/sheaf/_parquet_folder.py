@@ -110,7 +110,9 @@ class ParquetFolder:
         self._refuse_commit_log(folder)
         files, folders, not_data, by_products = self._opened.list_folder(folder)
         self.folders.append(folder)
-        self.not_data += not_data
+        for entry in not_data:
+            is_part = not entry.name.startswith(("_", ".")) and _is_parquet(entry)
+            (files if is_part else self.not_data).append(entry)
         for entry in by_products:
             if self._skips(entry.name):
                 self._skipped.append(entry)

@@ -53,8 +53,17 @@ class Arrays:
 
     files: _native.SourceFiles | None = None
 
-    def __init__(self, name: str, table: ArrayLike, declared: ElementType | None, file_of: FileOf) -> None:
+    def __init__(
+        self,
+        name: str,
+        table: ArrayLike,
+        declared: ElementType | None,
+        file_of: FileOf,
+        narrows: bool = False,
+    ) -> None:
+        """With `narrows`, float64 is read as float32."""
         ids, vectors = _split(table)
+        self._narrows = narrows
         self.origin = f"the array of {name!r}"
         with about(f"table {name!r}"):
             check_matrix(vectors)
@@ -64,7 +73,7 @@ class Arrays:
                 self._ids = ids
             else:
                 self._ids = None if ids is None else as_ids(ids)
-            no_rows, self.dim, self.dtype = as_rows(vectors[:0], declared)
+            no_rows, self.dim, self.dtype = as_rows(vectors[:0], declared, narrows)
             if self.dim == 0:
                 raise InvalidArgumentError("the vectors have no columns")
         self._vectors = vectors
@@ -91,7 +100,7 @@ class Arrays:
                 ids = as_ids(
                     np.arange(start, stop) if self._ids is None else self._read_ids(self._ids[start:stop])
                 )
-                rows, _, _ = as_rows(self._read_vectors(self._vectors[start:stop]), self.dtype)
+                rows, _, _ = as_rows(self._read_vectors(self._vectors[start:stop]), self.dtype, self._narrows)
             yield self.origin, ids, rows
 
 

@@ -72,7 +72,7 @@ class UnknownOutcomeError(SheafError):
 
 _BY_CODE = {kind.code: kind for kind in SheafError.__subclasses__()} | {"too_large": InvalidArgumentError}
 # The C++ library's hints name the command line's flags.
-_FLAG = re.compile(r"(?<= )--(allow-[a-z-]+|as-is|base|delta|dim|dtype|force|key|skip|table)\b")
+_FLAG = re.compile(r"(?<= )--(allow-[a-z-]+|as-is|base|cast|delta|dim|dtype|force|key|numbered|skip|table)\b")
 _SKIPS = re.compile(r"(?: --skip (?:[\w.-]*[\w-]|'[^']*'(?:\\''[^']*')*))+")
 
 
@@ -82,7 +82,7 @@ def _patterns(flags: re.Match[str]) -> str:
 
 def _keyword(flag: re.Match[str]) -> str:
     name = flag[1].replace("-", "_")
-    if name in ("as_is", "delta", "force") or name.startswith("allow_"):
+    if name in ("as_is", "delta", "force", "numbered") or name.startswith("allow_"):
         return f"{name}=True"
     return "tables=" if name == "table" else f"{name}="
 

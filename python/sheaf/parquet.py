@@ -29,7 +29,7 @@ class ParquetTable:
     # You vouch that rows whose pandas index is stored only as a range have not moved since pandas saved them.
     trust_range_index: bool = False
 
-    def _open(self, name: str, opened: _native.Input) -> "ParquetFiles":
+    def _open(self, name: str, opened: _native.Input, narrows: bool) -> "ParquetFiles":
         try:
             with NO_FORK:
                 from sheaf._parquet_files import ParquetFiles
@@ -37,7 +37,7 @@ class ParquetTable:
             raise ModuleNotFoundError(
                 "Parquet needs pyarrow: install sheaf[parquet]", name=error.name
             ) from error
-        return ParquetFiles(name, self, opened)
+        return ParquetFiles(name, dataclasses.replace(self, narrow_float64=True) if narrows else self, opened)
 
     def _patterns(self) -> list[str]:
         return [self.skip] if isinstance(self.skip, str) else list(self.skip)

@@ -3,7 +3,7 @@
 import functools
 import os
 from collections.abc import Callable, Iterable, Mapping
-from typing import TypeAlias, TypeVar, Unpack
+from typing import Literal, TypeAlias, TypedDict, TypeVar, Unpack
 
 from sheaf import _native
 from sheaf._arrays import (
@@ -26,10 +26,19 @@ Table: TypeAlias = ArrayLike | tuple[ArrayLike, ArrayLike] | ParquetTable
 T = TypeVar("T")
 
 
-class WholePublishOptions(PublishOptions, total=False):
-    """The keywords of a publish that is one call."""
+class InputOptions(TypedDict, total=False):
+    """The keywords that say how rows are read, to publish or to verify them."""
 
     delta: bool  # patch the tables instead of replacing them
+    cast: (
+        ElementType | Mapping[str, ElementType] | None
+    )  # convert floats as PyTorch does; "" names the others
+    check: Literal["finite"] | None  # refuse a row with a NaN or an infinity
+
+
+class WholePublishOptions(InputOptions, PublishOptions, total=False):
+    """The keywords of a publish that is one call."""
+
     diff: bool  # take whole tables, and upload only the rows that changed
     drop: Iterable[str]  # tables to remove
     dry_run: bool  # check all but the rows, print what would change, and return 0
@@ -50,7 +59,7 @@ def publish(
     replaces the served table or, with `delta`, patches it. `deleted` needs `delta`. Other tables carry over.
     """
     call = _Call(cluster, options)
-    return call.run(open_input({} if tables is None else tables, deleted, dtype, call.delta, call.drop))
+    return call.run(open_input({} if tables is None else tables, deleted, dtype, call.reading))
 
 
 def publish_parquet(
@@ -72,21 +81,20 @@ def publish_files(
     *,
     tables: Iterable[str] = (),
     skip: Iterable[str] = (),
+    numbered: bool = False,
     dtype: ElementType | Mapping[str, ElementType] | None = None,
     dim: int | Mapping[str, int] | None = None,
     **options: Unpack[WholePublishOptions],
 ) -> int:
     """Publishes a trainer's local files as `sheaf publish` does, and returns the version.
 
-    `tables` chooses some, each as "NAME" or "NAME=SOURCE". `skip` has patterns for the names of files,
-    folders and tensors that are not data. `dtype` and `dim` declare what files without a type or a header
-    hold, for all tables or by name.
+    `tables` chooses some, each as "NAME", "NAME=SOURCE" or a pattern with "*". `skip` has patterns for the
+    names of files, folders and tensors that are not data. `numbered` declares that row i has the ID i in each
+    table without IDs. `dtype` and `dim` declare what files without a type or a header hold, for all tables
+    or by name.
     """
     call = _Call(cluster, options)
-    types = {name: element_type_number(each) for name, each in _by_table(dtype).items()}
-    files = _native.Input(call.delta, call.drop)
-    files.scan(os.fspath(path), types, _by_table(dim), set(_names(tables)), set(_names(skip)))
-    return call.run(files)
+    return call.run(open_files(path, tables, skip, numbered, dtype, dim, call.reading))
 
 
 def seal(path: str | os.PathLike[str], *, as_is: bool = False) -> None:
@@ -99,18 +107,47 @@ def seal(path: str | os.PathLike[str], *, as_is: bool = False) -> None:
     _native.seal(os.fspath(path), as_is)
 
 
+class Reading:
+    """The InputOptions of one call, with their defaults. It takes them out of `options`."""
+
+    def __init__(self, options: InputOptions, drop: Iterable[str] = ()) -> None:
+        self.delta = options.pop("delta", False)
+        self.casts = _type_numbers(options.pop("cast", None))
+        if (check := options.pop("check", None)) not in (None, "finite"):
+            raise InvalidArgumentError(f"check must be 'finite', not {check!r}")
+        self.check_finite = check is not None
+        self.drop = _names(drop)
+
+
+def open_files(
+    path: str | os.PathLike[str],
+    tables: Iterable[str],
+    skip: Iterable[str],
+    numbered: bool,
+    dtype: ElementType | Mapping[str, ElementType] | None,
+    dim: int | Mapping[str, int] | None,
+    reading: Reading,
+) -> _native.Input:
+    """As `open_input`, for a trainer's files."""
+    files = _native.Input(reading.delta, reading.drop)
+    chosen, skipped = set(_names(tables)), set(_names(skip))
+    declared = _type_numbers(dtype), _by_table(dim)
+    files.scan(os.fspath(path), *declared, chosen, skipped, reading.casts, reading.check_finite, numbered)
+    return files
+
+
 def open_input(
     tables: Mapping[str, Table],
     deleted: Mapping[str, ArrayLike] | None,
     dtype: ElementType | Mapping[str, ElementType] | None,
-    delta: bool,
-    drop: list[str],
+    reading: Reading,
 ) -> _native.Input:
     """The tables as the C++ library publishes, tries and verifies them. No rows are read yet."""
+    delta = reading.delta
     _check_mapping(tables)
     if deleted and not delta:
         raise InvalidArgumentError("only a delta can delete rows: pass delta=True")
-    opened = _native.Input(delta, drop)
+    opened = _native.Input(delta, reading.drop)
     types = declared_types(tables, dtype)
     # A delta must have the shapes that the cluster already knows.
     if isinstance(dtype, str) and dtype in ROWWISE_TYPES and len(tables) > 1 and not delta:
@@ -122,11 +159,12 @@ def open_input(
     file_of = functools.partial(MappedFile, opened=opened)
     parquet = []
     for name, table in tables.items():
+        narrows = name in reading.casts or "" in reading.casts
         if isinstance(table, ParquetTable):
-            sources[name] = files = table._open(name, opened)
+            sources[name] = files = table._open(name, opened, narrows)
             parquet.append(files)
         else:
-            sources[name] = Arrays(name, table, types.get(name), file_of)
+            sources[name] = Arrays(name, table, types.get(name), file_of, narrows)
     if delta and parquet and not set.intersection(*(files.seals for files in parquet)):
         _native.check_delta_has_no_old_table([files.dated for files in parquet])
     for name, source in sorted(sources.items()):
@@ -142,13 +180,14 @@ def open_input(
     if isinstance(dtype, str) and dtype not in ROWWISE_TYPES:
         _check_some_table_has(dtype, [source for source in sources.values() if source.dim])
     opened.check_scales()
+    opened.convert(reading.casts, reading.check_finite)
     return opened
 
 
 def _check_some_table_has(dtype: str, sources: list[Source]) -> None:
     if sources and all(source.dtype != dtype for source in sources):
         raise InvalidArgumentError(
-            f"{sources[0].origin} holds {sources[0].dtype}, not {dtype}: dtype never converts"
+            f"{sources[0].origin} holds {sources[0].dtype}, not {dtype}: dtype never converts, but cast does"
         )
 
 
@@ -178,9 +217,8 @@ class _Call:
     """The WholePublishOptions of one call, with their defaults."""
 
     def __init__(self, cluster: Cluster, options: WholePublishOptions) -> None:
-        self.delta = options.pop("delta", False)
+        self.reading = Reading(options, options.pop("drop", ()))
         self.diff = options.pop("diff", False)
-        self.drop = _names(options.pop("drop", ()))
         self.dry_run = options.pop("dry_run", False)
         self.on_progress = options.pop("on_progress", ProgressMeter("sent"))
         self.target, self.fields = native_options(cluster, options)
@@ -207,6 +245,10 @@ def _by_table(setting: T | Mapping[str, T] | None) -> dict[str, T]:
     if setting is None:
         return {}
     return dict(setting) if isinstance(setting, Mapping) else {"": setting}
+
+
+def _type_numbers(types: ElementType | Mapping[str, ElementType] | None) -> dict[str, int]:
+    return {name: element_type_number(each) for name, each in _by_table(types).items()}
 
 
 def _show(changes: Iterable["_native.ChangeFields"]) -> int:

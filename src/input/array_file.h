@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -46,6 +47,8 @@ struct ArrayFile {
   bool needs_skip = false;  // It could be any table, so no choice of tables passes it over.
   bool exported = false;    // `sheaf export` wrote its file.
   bool indexed = false;     // An index places it in its file.
+  // For Python's values: the lengths of the lists that it is, or is a piece of, as far as they are known.
+  std::set<uint64_t> lengths;
   // If set, the elements are in these, sorted by row, and `layout` has only their type and the whole shape.
   std::optional<std::vector<ArrayPiece>> pieces;
   std::optional<ElementType> stated_type;  // The row-wise type that its file gives it.

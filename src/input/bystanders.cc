@@ -46,6 +46,21 @@ bool HoldsWeights(const ArrayLayout& layout) {
          (scalar.kind == ScalarKind::kFloat && (scalar.bytes <= 4 || layout.shape.empty()));
 }
 
+// IDs may be a list, or a column or a row of any matrix but one of weights.
+std::set<uint64_t> LengthsOf(const ArrayLayout& layout) {
+  if (layout.shape.empty()) return {};
+  if (IsFlat(layout)) return {ElementsOf(layout)};
+  if (HoldsWeights(layout)) return {};
+  std::set<uint64_t> lengths(layout.shape.begin(), layout.shape.end());
+  lengths.insert(ElementsOf(layout));
+  return lengths;
+}
+
+struct Doubt {
+  std::string text;  // What it could be, and how to have it read.
+  bool is_of_ids = false;
+};
+
 // What bystanders could be to one table.
 class Suspicion {
  public:
@@ -58,16 +73,15 @@ class Suspicion {
         ids_(chosen.source + ".ids."),
         deleted_(chosen.source + ".deleted.") {}
 
-  // If it could belong to the table, a sentence that says as what, and how to have it read.
-  std::optional<std::string> About(const Bystander& other) const {
+  // If it could belong to the table.
+  std::optional<Doubt> About(const Bystander& other) const {
     const bool quantised =
         table_.shape.dim > 0 && ElementBytes(table_.shape.type) == 1 && !chosen_.has_scales;
-    const bool incomplete = table_.numbered || delta_;
     const std::string& source = chosen_.source;
     if (other.own_name.starts_with(ids_) || other.own_name.starts_with(deleted_))
-      return Cat(other.place, " is a piece of a list of table '", table_.name,
-                 "'; save the list as one tensor");
-    if (!quantised && !incomplete && !SpeaksOfScales(other.words)) return std::nullopt;
+      return Doubt{Cat(other.place, " is a piece of a list of table '", table_.name,
+                       "'; save the list as one tensor")};
+    if (!quantised && !chosen_.may_lack_ids && !delta_ && !SpeaksOfScales(other.words)) return std::nullopt;
 
     const bool inside =
         Cat(".", other.name, "/.", other.own_name).find(Cat(".", source, ".")) != std::string::npos;
@@ -79,17 +93,22 @@ class Suspicion {
     const auto says = [&](std::string_view role, std::string_view advice) {
       return Cat(other.place, " may hold ", role, " of table '", table_.name, "'; ", advice);
     };
-    std::string scales =
-        says("the scales",
-             "pooling would leave them out, so apply them and publish floats, or pack them into the rows");
-    if (SpeaksOfScales(rest) && (named || quantised)) return scales;
-    if (incomplete && CouldListIds(other, rest, inside)) {
-      const std::string_view list = table_.numbered ? "ids" : "deleted";
-      return says(
-          table_.numbered ? "the IDs" : "deletes",
-          Cat("save them as ", list, ".npy in the table's folder, or as a tensor '", source, ".", list, "'"));
-    }
-    if (quantised && CouldDecode(other, inside)) return scales;
+    const auto save_as = [&](std::string_view list) {
+      return Cat("save them as ", list, ".npy in the table's folder, or as a tensor '", source, ".", list,
+                 "'");
+    };
+    const auto scales = [&] {
+      return Doubt{
+          says("the scales",
+               "pooling would leave them out, so apply them and publish floats, or pack them into the rows")};
+    };
+    if (SpeaksOfScales(rest) && (named || quantised)) return scales();
+    const bool is_empty = other.layout && ElementsOf(*other.layout) == 0;
+    if (chosen_.may_lack_ids && !is_empty && CouldBeIds(other, rest, named))
+      return Doubt{says("the IDs", save_as("ids")), /*is_of_ids=*/true};
+    if (delta_ && !is_empty && CouldBeDeletes(other, rest, inside))
+      return Doubt{says("deletes", save_as("deleted"))};
+    if (quantised && CouldDecode(other, inside)) return scales();
     return std::nullopt;
   }
 
@@ -98,24 +117,30 @@ class Suspicion {
     return !layout.shape.empty() && IsFlat(layout) && chosen_.lengths.contains(ElementsOf(layout));
   }
 
-  bool CouldListIds(const Bystander& other, const Words& words, bool inside) const {
-    if (other.layout && ElementsOf(*other.layout) == 0) return false;
-    if (other.role == &PartFiles::ids || other.role == &PartFiles::deleted) {
-      // It is the table's own, in another file or under a longer name.
-      if (inside && delta_ && other.role == &PartFiles::deleted) return true;
-      // Two tables may share one list of IDs, and a table of deletes alone may have lost its rows.
-      if (table_.numbered) return !other.layout || HasValueForEachRow(*other.layout);
-      return table_.shape.dim == 0;
-    }
+  // It takes one for each row, unless the name says that it is this table's IDs, or a first row's number.
+  bool CouldBeIds(const Bystander& other, const Words& words, bool named) const {
+    if (other.role == &PartFiles::vectors) return other.layout && HasValueForEachRow(*other.layout);
+    if (!other.lengths) return true;
+    if (std::ranges::any_of(*other.lengths, [&](uint64_t each) { return chosen_.lengths.contains(each); }))
+      return true;
+    if (other.role != nullptr || (other.layout && !IsFlat(*other.layout) && HoldsWeights(*other.layout)))
+      return false;
+    return SpeaksOfOffsets(words) ||
+           (!other.lengths->empty() && SpeaksOfIds(words) && (named || words.size() == 1));
+  }
+
+  // They may be of any number.
+  bool CouldBeDeletes(const Bystander& other, const Words& words, bool inside) const {
+    // It is the table's own, in another file or under a longer name. Or the table has lost its rows.
+    if (other.role == &PartFiles::ids || other.role == &PartFiles::deleted)
+      return (inside && other.role == &PartFiles::deleted) || table_.shape.dim == 0;
     if (!other.layout) return other.role == nullptr;
     const ArrayLayout& layout = *other.layout;
-    if (!HoldsWeights(layout)) {
-      const bool is_column = layout.scalar.is_integer() && layout.columns() == 1;
-      return other.role == nullptr || is_column || HasValueForEachRow(layout);
-    }
-    // Deletes may be of any number.
-    if (delta_ && layout.shape.size() == 1) return true;
-    return IsFlat(layout) && (HasValueForEachRow(layout) || SpeaksOfIds(words) || SpeaksOfOffsets(words));
+    if (layout.shape.empty()) return other.lengths != std::set<uint64_t>() || SpeaksOfIds(words);
+    if (other.role == nullptr && !HoldsWeights(layout)) return true;
+    return IsFlat(layout) &&
+           (layout.shape.size() == 1 || (layout.scalar.is_integer() && layout.columns() == 1) ||
+            HasValueForEachRow(layout) || SpeaksOfIds(words));
   }
 
   bool CouldDecode(const Bystander& other, bool inside) const {
@@ -184,7 +209,12 @@ void AddEach(std::span<const Tensor> tensors, const Bystander* file, std::vector
     Bystander& added = bystanders.emplace_back(Bystander{
         array.Name(), file != nullptr ? file->name : array.tensor, array.tensor, WordsOf(array.tensor)});
     if (file != nullptr) added.words.insert(file->words.begin(), file->words.end());
-    if (!array.opaque) added.layout = array.layout;
+    std::set<uint64_t> lengths = array.lengths;
+    if (!array.opaque) {
+      added.layout = array.layout;
+      lengths.merge(LengthsOf(array.layout));
+    }
+    if (!array.opaque || !lengths.empty()) added.lengths = std::move(lengths);
     if (name.role && tables.contains(name.table)) added.role = *name.role;
   }
 }
@@ -237,7 +267,11 @@ Status Bystanders::AddNotes(std::span<const HeaderNote> notes, const fs::path& o
     notes_[NormalPath(file)].push_back(note);
     if (!is_new) continue;
     (owner.empty() ? common_ : by_owner_[owner])
-        .push_back({Cat("the note '", key, "' in the header of ", file), name, key, WordsOf(key)});
+        .push_back({.place = Cat("the note '", key, "' in the header of ", file),
+                    .name = name,
+                    .own_name = key,
+                    .words = WordsOf(key),
+                    .lengths = std::set<uint64_t>()});
   }
   return {};
 }
@@ -329,7 +363,10 @@ void Bystanders::LookInto(const fs::path& file, const std::string& top, bool amo
   Bystander whole = Closed(file, top);
   if (among_vectors) whole.role = RoleOfFile(file);
   if (file.extension() == ".npy") {
-    if (const Result<ArrayFile> array = DescribeNpy(file); array.ok()) whole.layout = array->layout;
+    if (const Result<ArrayFile> array = DescribeNpy(file); array.ok()) {
+      whole.layout = array->layout;
+      whole.lengths = LengthsOf(array->layout);
+    }
     if (!among_vectors && whole.layout && CouldBeTable(file.stem().string(), *whole.layout))
       whole.role = &PartFiles::vectors;
   }
@@ -364,18 +401,22 @@ Status Bystanders::CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool 
   std::set<std::string> names;
   for (const ChosenTable& chosen : tables) {
     const Suspicion suspicion(chosen, delta);
-    const auto look_at = [&](const std::vector<Bystander>& others) {
+    const auto look_at = [&](const std::vector<Bystander>& others) -> Status {
       for (const Bystander& other : others) {
         if (names.contains(other.name)) continue;
-        const std::optional<std::string> doubt = suspicion.About(other);
+        const std::optional<Doubt> doubt = suspicion.About(other);
         if (!doubt) continue;
-        if (read.contains(other.name)) unskippable = *doubt;
-        if (names.empty()) first = *doubt;
+        if (doubt->is_of_ids)
+          return Error(Code::kInvalidArgument, doubt->text, ". If row i has the ID i, give --numbered");
+        if (read.contains(other.name)) unskippable = doubt->text;
+        if (names.empty()) first = doubt->text;
         names.insert(other.name);
       }
+      return {};
     };
-    if (const auto own = by_owner_.find(chosen.folder); own != by_owner_.end()) look_at(own->second);
-    look_at(common_);
+    if (const auto own = by_owner_.find(chosen.folder); own != by_owner_.end())
+      SHEAF_TRY(look_at(own->second));
+    SHEAF_TRY(look_at(common_));
   }
   if (names.empty()) return {};
   if (!unskippable.empty()) {

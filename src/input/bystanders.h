@@ -24,6 +24,7 @@ struct ChosenTable {
   std::filesystem::path folder;  // Its own, if it has one.
   std::set<uint64_t> lengths;    // The row counts of the table and of its parts.
   bool has_scales = false;       // Its files show that, and not only the caller.
+  bool may_lack_ids = false;     // It has none, and the caller has not said that it needs none.
 };
 
 // Something that is not read.
@@ -33,7 +34,9 @@ struct Bystander {
   std::string own_name;  // The tensor's, or else the file's.
   Words words;
   std::optional<ArrayLayout> layout;  // None if Sheaf cannot look into it.
-  ArrayRole role = nullptr;           // Set if it is part of another table, which has vectors.
+  // The lengths of the lists of IDs that it could be. None if that could be any.
+  std::optional<std::set<uint64_t>> lengths;
+  ArrayRole role = nullptr;  // Set if it is part of another table, which has vectors.
 };
 
 class Bystanders {
@@ -67,7 +70,7 @@ class Bystanders {
   Status AddNeighbours(const std::filesystem::path& file);
 
   // Fails if something could be the IDs of a table that has none, the deletes of a delta, or a table's
-  // scales. The error has the flags that skip all such things, and none of the files and tensors in `read`.
+  // scales. For the last two, the error has the flags that skip all such things, and nothing in `read`.
   Status CheckNoneBelongsTo(std::span<const ChosenTable> tables, bool delta,
                             const std::set<std::string>& read) const;
 

@@ -64,7 +64,8 @@ struct Input {
   std::vector<InputTable> tables;
   std::vector<std::string> drop;  // Served tables to remove.
   Metadata meta;                  // That of an export. The caller's own takes its place, key by key.
-  bool is_export = false;  // `sheaf export` wrote some of the arrays, so they are of an earlier moment.
+  bool is_export = false;      // `sheaf export` wrote some of the arrays, so they are of an earlier moment.
+  bool checks_values = false;  // The caller asked for that, so even a dry run reads the rows.
   // The files and folders behind the tables. It is checked again after the last row has been read.
   FileWatch watch;
   OneSaveCheck one_save;  // For readers that add one table at a time.

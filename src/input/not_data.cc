@@ -36,11 +36,15 @@ bool IsForPeople(const fs::path& file) {
          NameMatches(file, {"*.pdf", "*.png", "*.jpg", "*.svg"});
 }
 
-bool IsNotesCodeOrLog(const fs::path& file) {
-  if (file.extension() == ".log" && SpeaksOfIds(WordsOf(file.stem().string()))) return false;
+bool IsLog(const fs::path& file) {
+  if (file.extension() == ".log") return !SpeaksOfIds(WordsOf(file.stem().string()));
+  return NameMatches(file, {"log.txt", "nohup.out", "slurm-*.out", "events.out.tfevents.*", "metrics.csv",
+                            "metrics.json", "history.csv"});
+}
+
+bool IsNotesOrCode(const fs::path& file) {
   return NameMatches(file, {"NOTES.txt", "VERSION", "VERSION.txt", "requirements.txt", "*.md", "*.rst",
-                            "*.html", "*.py", "*.ipynb", "*.sh", "*.pem", "*.log", "log.txt", "nohup.out",
-                            "slurm-*.out", "events.out.tfevents.*", "metrics.csv", "history.csv"});
+                            "*.html", "*.py", "*.ipynb", "*.sh", "*.pem"});
 }
 
 // As Transformers, Accelerate and HugeCTR name it.
@@ -160,12 +164,12 @@ bool CannotBeData(const fs::path& entry, bool is_folder) {
   if (is_folder)
     return NameMatches(entry,
                        {".git", ".dvc", ".ipynb_checkpoints", "__pycache__", "__MACOSX", "lost+found"});
-  return IsMarker(entry) || IsChecksumFile(entry) || IsForPeople(entry);
+  return IsMarker(entry) || IsChecksumFile(entry) || IsForPeople(entry) || IsLog(entry);
 }
 
 bool IsByProduct(const fs::path& entry, bool is_folder) {
   if (is_folder) return NameMatches(entry, {".cache", ".hydra", "_logs"});
-  return entry.filename() == kExportMetadata || IsNotesCodeOrLog(entry) || IsTrainersState(entry) ||
+  return entry.filename() == kExportMetadata || IsNotesOrCode(entry) || IsTrainersState(entry) ||
          IsSettings(entry);
 }
 

@@ -15,10 +15,10 @@ bool SaysFinished(const std::filesystem::path& file);
 // A writer's record of which Parquet parts belong: _metadata, or one of Databricks' commits.
 bool ChoosesParts(const std::filesystem::path& file);
 
-// Markers, checksums, a README, a licence, pictures, and the folders of tools such as Git.
+// Markers, checksums, a README, a licence, pictures, logs, and the folders of tools such as Git.
 bool CannotBeData(const std::filesystem::path& entry, bool is_folder);
 
-// Notes, code, logs, a trainer's own state, and files of settings that list nothing. It reads a small file of
+// Notes, code, a trainer's own state, and files of settings that list nothing. It reads a small file of
 // settings to tell. None is a table, but any could have the IDs, deletes or scales that a table lacks.
 bool IsByProduct(const std::filesystem::path& entry, bool is_folder);
 

@@ -17,4 +17,9 @@ std::string ListOfTables(const std::set<std::string>& tables);
 Result<std::map<std::string, std::set<std::string>>> ChooseTables(const std::set<std::string>& wanted,
                                                                   const std::set<std::string>& found);
 
+// A choice with a star stands for each name that it matches, as if that had been given.
+bool IsPattern(const std::string& choice);
+// Whether the choice could mean the table that the files call `source`.
+bool AnswersTo(const std::string& choice, const std::string& source);
+
 }  // namespace sheaf

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "input/conversion.h"
 #include "input/quantised.h"
 
 namespace sheaf {
@@ -41,11 +42,20 @@ std::optional<ElementType> StoredType(const Scalar& scalar) {
   return std::nullopt;
 }
 
-Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<ElementType> declared) {
+bool IsFloat64(const Scalar& scalar) { return scalar.kind == ScalarKind::kFloat && scalar.bytes == 8; }
+
+Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<ElementType> declared,
+                                  bool narrows) {
   if (!vectors.objection.empty())
     return Error(Code::kInvalidArgument, vectors.Name(), " ", vectors.objection);
   const Scalar& scalar = vectors.layout.scalar;
   if (const std::optional<ElementType> stored = StoredType(scalar)) return *stored;
+  if (IsFloat64(scalar)) {
+    if (narrows) return ElementType::kFloat32;
+    return Error(
+        Code::kInvalidArgument, vectors.Name(),
+        " holds float64, which Sheaf does not store; to round it, give --cast float32 or a smaller type");
+  }
   const bool raw_bits = NeedsDeclaration(scalar);
   if (raw_bits && declared && IsRowwise(*declared))
     return Error(Code::kInvalidArgument, vectors.Name(), " holds ", scalar.Name(),
@@ -60,8 +70,7 @@ Result<ElementType> TypeOfVectors(const ArrayFile& vectors, std::optional<Elemen
                  "; if these are the bits of bfloat16, say so with --dtype bfloat16");
   }
   return Error(Code::kInvalidArgument, vectors.Name(), " holds ", scalar.Name(),
-               "; Sheaf stores float32, float16, bfloat16, int8 and uint8, and never converts: cast the "
-               "vectors before saving them");
+               "; Sheaf stores float32, float16, bfloat16, int8 and uint8");
 }
 
 Status CheckVectors(const PartFiles& part) {
@@ -91,8 +100,8 @@ size_t ChunkRows(size_t row_bytes, const ArrayFile& file, size_t chunk_bytes) {
   return std::max<size_t>(1, std::min({wanted, kMaxChunkBytes / row_bytes, vectors.rows()}));
 }
 
-Status VisitPart(TableShape shape, const PartFiles& part, uint64_t first_row, size_t chunk_bytes,
-                 const RowVisitor& visit) {
+Status VisitPart(const std::string& table, TableShape shape, const PartFiles& part, uint64_t first_row,
+                 size_t chunk_bytes, const RowVisitor& visit) {
   const size_t row_bytes = shape.row_bytes();
   SHEAF_ASSIGN(VectorReader vector_reader, VectorReader::Open(*part.vectors, shape));
   std::optional<ArrayReader> id_reader;
@@ -102,6 +111,7 @@ Status VisitPart(TableShape shape, const PartFiles& part, uint64_t first_row, si
   const uint64_t total = part.vectors->layout.rows();
   std::vector<uint64_t> ids(ChunkRows(row_bytes, *part.vectors, chunk_bytes));
   std::vector<std::byte> rows;
+  std::vector<std::byte> doubles;
   const std::string place = part.vectors->Name();
   for (uint64_t done = 0; done < total; done += ids.size()) {
     ids.resize(std::min<uint64_t>(ids.size(), total - done));
@@ -111,7 +121,13 @@ Status VisitPart(TableShape shape, const PartFiles& part, uint64_t first_row, si
     } else {
       std::iota(ids.begin(), ids.end(), first_row + done);
     }
-    SHEAF_TRY(vector_reader.ReadRows(rows));
+    if (IsFloat64(part.vectors->layout.scalar)) {
+      doubles.resize(2 * rows.size());
+      SHEAF_TRY(vector_reader.ReadRows(doubles));
+      SHEAF_TRY(NarrowFloat64(table, place, ids, doubles, rows));
+    } else {
+      SHEAF_TRY(vector_reader.ReadRows(rows));
+    }
     SHEAF_TRY(visit(place, ids, rows));
   }
   return {};
@@ -135,13 +151,13 @@ Status VisitLists(const std::vector<PartFiles>& parts, ArrayRole role, const IdV
 class FileRows final : public RowSource {
  public:
   FileRows(std::vector<PartFiles> parts, const InputTable& table)
-      : parts_(std::move(parts)), shape_(table.shape), numbered_(table.numbered) {}
+      : parts_(std::move(parts)), name_(table.name), shape_(table.shape), numbered_(table.numbered) {}
 
   Status VisitRows(const RowVisitor& visit, size_t chunk_bytes) const override {
     uint64_t first_row = 0;
     for (const PartFiles& part : parts_) {
       if (!part.vectors) continue;
-      SHEAF_TRY(VisitPart(shape_, part, first_row, chunk_bytes, visit));
+      SHEAF_TRY(VisitPart(name_, shape_, part, first_row, chunk_bytes, visit));
       first_row += part.vectors->layout.rows();
     }
     return {};
@@ -157,6 +173,7 @@ class FileRows final : public RowSource {
 
  private:
   std::vector<PartFiles> parts_;
+  std::string name_;
   TableShape shape_;
   bool numbered_;
 };
@@ -170,7 +187,7 @@ bool NeedsDeclaration(const Scalar& scalar) {
 }
 
 Result<InputTable> AssembleTable(std::string name, std::vector<PartFiles> parts,
-                                 std::optional<ElementType> declared) {
+                                 std::optional<ElementType> declared, bool narrows) {
   InputTable table{.name = std::move(name)};
   const PartFiles* first = nullptr;
   for (const PartFiles& part : parts) {
@@ -183,7 +200,7 @@ Result<InputTable> AssembleTable(std::string name, std::vector<PartFiles> parts,
       if (!part.vectors) return Error(Code::kInvalidArgument, part.ids->Name(), " has no vectors beside it");
     }
     if (!part.vectors) continue;
-    SHEAF_ASSIGN(const ElementType type, TypeOfVectors(*part.vectors, declared));
+    SHEAF_ASSIGN(const ElementType type, TypeOfVectors(*part.vectors, declared, narrows));
     SHEAF_TRY(CheckVectors(part));
     SHEAF_ASSIGN(const std::optional<TableShape> rowwise, RowwiseShape(*part.vectors, declared));
     const TableShape shape =

@@ -28,8 +28,8 @@ bool NeedsDeclaration(const Scalar& scalar);
 // Checks that the parts make one table: either every part with vectors has IDs, or none has and rows are
 // numbered from 0 through all the parts. `declared` names the element type of vectors whose file does not
 // (2-byte voids, or 16-bit integers standing in for 16-bit floats), and says that uint8 is of a
-// row-wise type. It overrides no other type that Sheaf stores.
+// row-wise type. It overrides no other type that Sheaf stores. With `narrows`, float64 is read as float32.
 Result<InputTable> AssembleTable(std::string name, std::vector<PartFiles> parts,
-                                 std::optional<ElementType> declared);
+                                 std::optional<ElementType> declared, bool narrows);
 
 }  // namespace sheaf

@@ -264,8 +264,8 @@ class TorchArchive {
     steps_ += children->size();
     const Contents contents = ContentsOf(value, depth);
     // Whatever plain values a container has, it could be a list of IDs or of scales.
-    const ArrayLayout as_list{.scalar = {ScalarKind::kSigned, sizeof(int64_t)}, .shape = {contents.values}};
-    if (!contents.tensor && children->size() >= kLongList) return AddOther(name, as_list, /*opaque=*/true);
+    if (!contents.tensor && children->size() >= kLongList) return AddList(name, children->size(), contents);
+    const size_t first = arrays_.size();
     for (size_t i = 0; i < children->size(); ++i) {
       const auto [key, child] = (*children)[i];
       const std::string step = key == nullptr || key->kind == Kind::kNone ? Cat(i)
@@ -281,8 +281,28 @@ class TorchArchive {
     const bool has_only_keys = !children->empty() && std::ranges::all_of(*children, [](const auto& child) {
       return child.second->kind == Kind::kNone;
     });
+    // Iterating over a tensor gives such a list.
+    const bool has_only_scalars = std::ranges::all_of(*children, [](const auto& child) {
+      const std::optional<PickledTensor> tensor = AsTensor(*child.second);
+      return tensor && tensor->arguments->Item(2).items.empty();
+    });
+    if (has_only_scalars && !is_record) NoteAsPieces(first, children->size());
+    if (!contents.tensor && contents.values > children->size()) NoteAsPieces(first, contents.values);
     if (contents.tensor || (is_record && !has_only_keys)) return {};
-    return AddOther(name, as_list, /*opaque=*/true);
+    return AddList(name, children->size(), contents);
+  }
+
+  Status AddList(const std::string& name, size_t items, const Contents& contents) {
+    SHEAF_TRY(AddOther(name, {}, /*opaque=*/true));
+    if (!contents.opaque) arrays_.back().lengths = {items, contents.values};
+    return {};
+  }
+
+  // The arrays from `first` on could be one list together.
+  void NoteAsPieces(size_t first, uint64_t length) {
+    for (ArrayFile& piece : std::span(arrays_).subspan(first)) {
+      if (!piece.opaque || !piece.lengths.empty()) piece.lengths.insert(length);
+    }
   }
 
   // Flags, such as those of an nn.Buffer, say nothing of any row.

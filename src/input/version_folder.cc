@@ -4,6 +4,7 @@
 
 #include "input/bystanders.h"
 #include "input/checkpoint.h"
+#include "input/conversion.h"
 #include "input/export_format.h"
 #include "input/listing.h"
 #include "input/markers.h"
@@ -41,7 +42,7 @@ class TableFinder {
 
   Result<PartsByTable> Find() {
     SHEAF_TRY(List());
-    if (options_.only.size() == 1 && IsOneTable(*options_.only.begin()))
+    if (options_.only.size() == 1 && !IsPattern(*options_.only.begin()) && IsOneTable(*options_.only.begin()))
       return OneTable(*options_.only.begin());
     SHEAF_TRY(TakeMetadata());
     TakeSkipped();
@@ -52,8 +53,11 @@ class TableFinder {
     SHEAF_ASSIGN(Checkpoint checkpoint, ReadCheckpoint(files, options_.skip, watch_));
     SHEAF_TRY(bystanders_.AddNotes(checkpoint.notes));
     std::erase_if(checkpoint.arrays, [&](const ArrayFile& array) { return bystanders_.Skips(array); });
-    const std::vector<Tensor> tensors =
-        NameTensors(checkpoint.arrays, [this](const std::string& name) { return AnswersToChoice(name); });
+    const std::vector<Tensor> tensors = NameTensors(checkpoint.arrays, [this](const std::string& name) {
+      return std::ranges::any_of(options_.only, [&](const std::string& choice) {
+        return !IsPattern(choice) && AnswersTo(choice, name);
+      });
+    });
     if (options_.only.empty()) SHEAF_TRY(CheckNamesAreClear(tensors));
     for (const Tensor& tensor : tensors) {
       if (tensor.name.role && !tensor.array.needs_skip)
@@ -95,9 +99,8 @@ class TableFinder {
   }
 
   bool AnswersToChoice(const std::string& source) const {
-    return std::ranges::any_of(options_.only, [&](const std::string& choice) {
-      return Cat(".", source).ends_with(Cat(".", choice.substr(choice.find('=') + 1)));
-    });
+    return std::ranges::any_of(options_.only,
+                               [&](const std::string& choice) { return AnswersTo(choice, source); });
   }
 
   // Beside an export of the tables, a PyTorch file is the trainer's own copy of them.
@@ -297,12 +300,15 @@ Status CheckDeclarations(const std::vector<InputTable>& tables, const FolderOpti
   if (const InputTable* table = FindContradiction(tables, options.types, &TableShape::type)) {
     return Error(Code::kInvalidArgument, table->origin, " holds ", ElementTypeName(table->shape.type),
                  ", not ", ElementTypeName(*options.types.For(table->name)),
-                 "; --dtype declares what untyped files hold, and never converts");
+                 "; --dtype declares what untyped files hold, and never converts: --cast does");
   }
   if (const InputTable* table = FindContradiction(tables, options.dims, &TableShape::dim)) {
     return Error(Code::kInvalidArgument, table->origin, " has dimension ", table->shape.dim,
                  ", not the declared ", *options.dims.For(table->name));
   }
+  if (options.numbered && std::ranges::none_of(tables, &InputTable::numbered))
+    return Error(Code::kInvalidArgument,
+                 "--numbered is for tables without IDs, but each of these has its own");
   return {};
 }
 
@@ -428,12 +434,17 @@ std::set<fs::path> FilesThatMustBeWhole(const PartsByTable& found, const Input& 
 }
 
 Status CheckBystanders(const fs::path& path, const Bystanders& bystanders, const PartsByTable& found,
-                       const Input& input) {
+                       const Input& input, bool declared_numbered) {
   std::vector<ChosenTable> chosen;
   std::set<std::string> read;
   for (const InputTable& table : input.tables) {
     const auto& [source, folder, parts] = found.at(table.name);
-    chosen.push_back({&table, source, folder, {table.rows}, ShowsItsScales(found.at(table.name))});
+    chosen.push_back({&table,
+                      source,
+                      folder,
+                      {table.rows},
+                      ShowsItsScales(found.at(table.name)),
+                      table.numbered && !declared_numbered});
     for (const PartFiles& part : parts) {
       if (!part.vectors) continue;
       chosen.back().lengths.insert(part.vectors->layout.rows());
@@ -533,15 +544,17 @@ Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& opti
   for (const auto& [name, table] : found) {
     SHEAF_TRY(ValidateTableName(name).Within(path.string()));
     SHEAF_TRY(CheckAndWatch(table.parts, input));
-    SHEAF_ASSIGN(input.tables.emplace_back(), AssembleTable(name, table.parts, options.types.For(name)));
+    SHEAF_ASSIGN(input.tables.emplace_back(), AssembleTable(name, table.parts, options.types.For(name),
+                                                            options.casts.For(name).has_value()));
   }
   for (const auto& files : FilesOfEach(found)) SHEAF_TRY(bystanders.CheckNotesAgree(files));
-  SHEAF_TRY(CheckBystanders(path, bystanders, found, input));
+  SHEAF_TRY(CheckBystanders(path, bystanders, found, input, options.numbered));
   SHEAF_TRY(CheckDeclarations(input.tables, options));
   for (const InputTable& table : input.tables) {
     if (!ShowsItsScales(found.at(table.name))) SHEAF_TRY(CheckHasNoOtherScales(table, input.tables));
   }
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
+  SHEAF_TRY(ConvertInput(options.casts, options.check_finite, input));
   input.meta = finder.meta();
   for (const auto& [name, table] : found) input.is_export |= IsExported(table, {});
   return found;
@@ -577,7 +590,8 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   input.passed_over = sums.notices;
   input.is_export |= sums.of_export;
   // Otherwise the names are known to be tables'.
-  if (extent == Extent::kWhole && options.only.empty() && !input.is_export) {
+  const bool are_named = !options.only.empty() && std::ranges::none_of(options.only, IsPattern);
+  if (extent == Extent::kWhole && !are_named && !input.is_export) {
     for (const auto& [name, table] : found) SHEAF_TRY(CheckNameHasNoTotal(table.folder, options.skip));
   }
   SHEAF_TRY(CheckFilesWithoutSums(found, sums, options, input.watch));

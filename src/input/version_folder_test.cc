@@ -62,20 +62,37 @@ TEST(VersionFolderTest, ReadsTablesWithAndWithoutIdsAmongStrayFiles) {
 }
 
 TEST(VersionFolderTest, AByProductNeedsSkippingOnlyBesideATableThatLacksSomething) {
-  for (const char* name : {"config.json", "hparams.yaml", "map.py", "map.md", "history.csv", "optimizer.pt",
-                           "slot_id", "_logs/x"}) {
+  for (const char* name :
+       {"config.json", "hparams.yaml", "map.py", "map.md", "optimizer.pt", "slot_id", "_logs/x"}) {
     SCOPED_TRACE(name);
     const std::string entry = std::filesystem::path(name).begin()->string();
     const std::string flag = Cat("give --skip ", entry);
     Folder folder;
     folder.Put(name, R"({"devices": [901]})").Put("t/vectors.npy", Npy("<f2", "1, 1", "ab"));
-    EXPECT_THAT(Contents(folder), AllOf(HasSubstr("may hold the IDs"), EndsWith(flag)));
+    EXPECT_THAT(Contents(folder), AllOf(HasSubstr("may hold the IDs"), EndsWith("give --numbered")));
     EXPECT_EQ(Contents(folder, {.skip = {entry}}), "t: 0=ab");
+    EXPECT_EQ(Contents(folder, {.numbered = true}), "t: 0=ab");
     EXPECT_EQ(Contents(folder.Put("t/ids.npy", IdsNpy({7}))), "t: 7=ab");
     EXPECT_THAT(Contents(folder, {.delta = true}), AllOf(HasSubstr("may hold deletes"), EndsWith(flag)));
     EXPECT_THAT(Contents(folder.Put("t/vectors.npy", PairsNpy("ab"))),
                 AllOf(HasSubstr("may hold the scales"), EndsWith(flag)));
   }
+}
+
+TEST(VersionFolderTest, ALogIsNeverSuspected) {
+  Folder folder;
+  for (const char* log : {"train.log", "t/train.log", "metrics.json", "history.csv", "events.out.tfevents.1"})
+    folder.Put(log, "7");
+  EXPECT_EQ(Contents(folder.Put("t/vectors.npy", PairsNpy("ab"))), "t: 0=ab");
+  EXPECT_EQ(Contents(folder.Put("t/ids.npy", IdsNpy({7})), {.delta = true}), "t: 7=ab");
+}
+
+TEST(VersionFolderTest, NumberingIsDeclaredOnlyForTablesWithoutIdsAndExcusesNoScales) {
+  Folder folder;
+  folder.Put("a/vectors.npy", Npy("<f2", "1, 1", "ab")).Put("a/ids.npy", IdsNpy({7}));
+  EXPECT_THAT(Contents(folder, {.numbered = true}), HasSubstr("each of these has its own"));
+  EXPECT_EQ(Contents(folder.Put("b/vectors.npy", PairsNpy("cd")), {.numbered = true}), "a: 7=ab; b: 0=cd");
+  EXPECT_THAT(Contents(folder.Put("config.json", "{}"), {.numbered = true}), HasSubstr("the scales"));
 }
 
 TEST(VersionFolderTest, AmongManyTablesSettingsConcernOnlyTheirOwn) {
@@ -95,15 +112,18 @@ TEST(VersionFolderTest, ARefusalHasFlagsThatSkipNothingElse) {
   const std::string one = Raw<int64_t>({1});
   folder.Put("it's [1].csv", "")
       .Put("m.safetensors", Safetensors({{"a.user.weight", "F16", "2,1", "abcd"},
-                                         {"a.step", "I64", "", one},
-                                         {"a.user.count", "I64", "", one},
-                                         {"opt.0", "I64", "", one},
-                                         {"opt.1", "I64", "", one}}));
-  EXPECT_THAT(Contents(folder, {.only = {"user"}}),
+                                         {"a.user.ids", "U8", "2", "\x07\x09"},
+                                         {"a.step", "I64", "1", one},
+                                         {"a.user.count", "I64", "1", one},
+                                         {"epoch", "I64", "", one},
+                                         {"opt.0", "I64", "1", one},
+                                         {"opt.1", "I64", "1", one}}));
+  EXPECT_THAT(Contents(folder, {.delta = true, .only = {"user"}}),
               EndsWith(R"(give --skip a.step --skip a.user.count --skip 'it'\''s \[1].csv' --skip 'opt.*')"));
-  EXPECT_EQ(
-      Contents(folder, {.only = {"user"}, .skip = {"a.step", "a.user.count", R"(it's \[1].csv)", "opt.*"}}),
-      "user: 0=ab 1=cd");
+  EXPECT_EQ(Contents(folder, {.delta = true,
+                              .only = {"user"},
+                              .skip = {"a.step", "a.user.count", R"(it's \[1].csv)", "opt.*"}}),
+            "user: 7=ab 9=cd");
 }
 
 TEST(VersionFolderTest, NoFlagIsOfferedThatWouldSkipATablesOwnFile) {
@@ -163,7 +183,7 @@ TEST(VersionFolderTest, RefusesATableThatWouldBeServedWrongly) {
   EXPECT_THAT(with("ids.npy.tmp", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("_temporary/0/x", ""), HasSubstr("unfinished"));
   EXPECT_THAT(with("vectors.npy", Npy("<f8", "1, 1", "12345678")),
-              AllOf(HasSubstr("float64"), HasSubstr("never converts")));
+              AllOf(HasSubstr("float64"), HasSubstr("--cast")));
   EXPECT_THAT(with("vectors.npy", Npy("|u1", "2,", "ab")), HasSubstr("[rows, dim]"));
   EXPECT_THAT(with("vectors.npy", Npy("<f4", "0, 4294967297", "")), HasSubstr("at most 65536 bytes"));
   EXPECT_THAT(with("vectors-0-of-1.npy", PairsNpy("cd")), HasSubstr("stale"));
@@ -252,6 +272,7 @@ TEST(VersionFolderTest, NoFlagNumbersATableWhoseIdsTorchRecMaps) {
                                                {map, "I64", "1", nine}}));
       EXPECT_THAT(Contents(folder, {.only = {"user"}}), refusal) << map;
       EXPECT_THAT(Contents(folder, {.only = {"renamed=user"}, .skip = {map}}), refusal) << map;
+      EXPECT_THAT(Contents(folder, {.only = {"user"}, .numbered = true}), refusal) << map;
       EXPECT_EQ(Contents(folder, {.only = {"item"}, .skip = {map}}), "item: 0=cd") << map;
 
       folder.Put("m.safetensors", Safetensors({{weight, "F16", "1,2", "abcd"}}));
@@ -278,8 +299,12 @@ TEST(VersionFolderTest, AnyListThatMayBeTheIdsOfAChosenTableIsUsedOrRefused) {
   EXPECT_EQ(beside_user("user.weight_id", "1,1", nine), "user: 9=ab");
   EXPECT_THAT(beside_user("ids", "1", nine), HasSubstr("may hold the IDs"));
   EXPECT_THAT(beside_user("raw_keys", "1,1", nine), HasSubstr("may hold the IDs"));
-  EXPECT_THAT(beside_user("position_ids", "2", nine + nine), HasSubstr("may hold the IDs"));
-  EXPECT_THAT(beside_user("base", "", nine), HasSubstr("may hold the IDs"));
+  EXPECT_EQ(beside_user("position_ids", "2", nine + nine), "user: 0=ab");
+  EXPECT_EQ(beside_user("epoch", "", nine), "user: 0=ab");
+  // The name says what the length does not, as with a row for padding.
+  EXPECT_THAT(beside_user("user_ids", "2", nine + nine), HasSubstr("may hold the IDs"));
+  EXPECT_THAT(beside_user("vocab", "2", nine + nine), HasSubstr("may hold the IDs"));
+  EXPECT_THAT(beside_user("row_offset", "", nine), HasSubstr("may hold the IDs"));
 }
 
 TEST(VersionFolderTest, AFileOfBareIdsAndVectorsIsTheTableThatItIsNamedAfter) {
@@ -303,11 +328,30 @@ TEST(VersionFolderTest, TablesAreChosenByTheEndsOfTheirNamesAndRenamed) {
   EXPECT_THAT(Contents(folder, {.only = {"x=item", "x=a.user"}}), HasSubstr("repeats"));
 }
 
+TEST(VersionFolderTest, APatternStandsForTheNamesThatItMatches) {
+  Folder folder;
+  folder.Put("t_2/vectors.npy", Npy("<f2", "1, 1", "ab"));
+  EXPECT_EQ(Contents(folder, {.only = {"*"}}), "t_2: 0=ab");
+  folder.Put("m.safetensors", Safetensors({{"ebc.embedding_bags.t_0.weight", "F16", "1,1", "cd"},
+                                           {"module.t_1.weight", "F16", "1,1", "ef"},
+                                           {"optim.t_1.weight.exp_avg", "F16", "1,1", "gh"}}));
+  const auto chosen = [&](const std::set<std::string>& only) {
+    return Contents(folder, {.only = only, .numbered = true});
+  };
+  EXPECT_EQ(chosen({"t_*"}), "t_0: 0=cd; t_1: 0=ef; t_2: 0=ab");
+  EXPECT_EQ(chosen({"*_0", "module.*", "t_0", "x=t_2"}), "module.t_1: 0=ef; t_0: 0=cd; x: 0=ab");
+  EXPECT_THAT(chosen({"t_*", "u*"}), HasSubstr("no table matches 'u*'"));
+  EXPECT_THAT(chosen({"x=t_*"}), HasSubstr("cannot rename"));
+  folder.Put("ema.safetensors", Safetensors({{"ema.t_1.weight", "F16", "1,1", "ij"}}));
+  EXPECT_THAT(chosen({"t_*"}), HasSubstr("could be any of 'ema.t_1', 'module.t_1'"));
+}
+
 TEST(VersionFolderTest, ATablesOwnFolderOrArrayIsPublishedUnderAGivenName) {
   Folder folder;
   const std::string array = folder.Put("vectors.npy", PairsNpy("ab")).path() + "/vectors.npy";
   EXPECT_THAT(Contents(folder), HasSubstr("--table"));
   EXPECT_EQ(Contents(array, {.only = {"t"}}), "t: 0=ab");
+  EXPECT_THAT(Contents(folder, {.only = {"t*"}}), HasSubstr("not inside a table's folder"));
   EXPECT_EQ(Contents(folder.Put("ids.npy", IdsNpy({9})), {.only = {"t"}}), "t: 9=ab");
   EXPECT_THAT(Contents(array, {.only = {"t"}}), HasSubstr("may hold the IDs"));
 }
@@ -323,7 +367,7 @@ TEST(VersionFolderTest, ATokenizerMayHoldTheIds) {
   folder.Put("model.safetensors", Safetensors({{"wte.weight", "F16", "2,1", "abcd"}}))
       .Put("tokenizer_config.json", "{}")
       .Put("vocab.txt", "ann\nbo\n");
-  EXPECT_THAT(Contents(folder, {.only = {"wte"}}), EndsWith("--skip tokenizer_config.json --skip vocab.txt"));
+  EXPECT_THAT(Contents(folder, {.only = {"wte"}}), EndsWith("give --numbered"));
   EXPECT_EQ(Contents(folder, {.only = {"wte"}, .skip = {"tokenizer*", "vocab.txt"}}), "wte: 0=ab 1=cd");
 }
 

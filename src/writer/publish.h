@@ -17,7 +17,8 @@ Result<std::unique_ptr<Publisher>> ConnectPublisher(const PublisherOptions& opti
 Result<Published> PublishInput(const PublisherOptions& publisher, const Input& input,
                                const PublishOptions& options);
 
-// What PublishInput would change. It makes every check that needs no rows.
+// What PublishInput would change. It makes every check that needs no rows, and any of their values that
+// the caller asked for.
 Result<DryRun> DryRunInput(const PublisherOptions& publisher, const Input& input,
                            const PublishOptions& options);
 

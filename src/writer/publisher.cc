@@ -245,7 +245,11 @@ Result<DryRun> DryRunInput(const PublisherOptions& publisher, const Input& input
     SHEAF_ASSIGN(const auto link, ControlLink::Connect(publisher));
     SHEAF_TRY(CheckOptions(input, options));
     SHEAF_TRY(link->Admit(input));
-    return TryWithoutPublishing(*link, MakeBeginRequest(input, options));
+    SHEAF_ASSIGN(DryRun planned, TryWithoutPublishing(*link, MakeBeginRequest(input, options)));
+    if (!input.checks_values) return planned;
+    for (const InputTable& table : input.tables)
+      SHEAF_TRY(table.VisitRows([&](auto, auto, auto) { return link->CheckInterrupt(); }));
+    return planned;
   });
 }
 

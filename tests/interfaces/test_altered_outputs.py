@@ -54,7 +54,8 @@ def altered(output: Output, scratch: Path, table: str) -> Iterator[tuple[str, Ou
             new = str(
                 PurePath(file).parent.parent / name[3:] if "/" in name else PurePath(file).with_name(name)
             )
-            if new not in output.files:
+            # A log is never read, so that name removes the file.
+            if new not in output.files and not (name == "train.log" and leaves_no_trace(file, output)):
                 yield f"{file} as {new}", replace(output, files=others | {new: saved.read_bytes()})
         if not file.endswith((".npz", ".safetensors", ".pt")) or isinstance(content, bytes):
             continue

@@ -65,10 +65,7 @@ def test_pieces_are_placed_by_their_offsets(cluster: Cluster, saved: Path) -> No
 def test_a_state_dict_is_read_in_place(
     cluster: Cluster, table: str, saved: Path, path: str, source: str
 ) -> None:
-    skip = ["args.*", "epoch", "loss", "optimizer.*"] if path.startswith("training") else []
-    if skip:
-        assert refusal(cluster, saved / path, f"{table}={source}").endswith(f"give skip={skip}")
-    package.publish_files(cluster, saved / path, tables=[f"{table}={source}"], skip=skip)
+    package.publish_files(cluster, saved / path, tables=[f"{table}={source}"])
     package.verify(cluster, {table: ROWS})
 
 
@@ -111,7 +108,9 @@ def test_what_could_be_misread_is_refused(
 
 
 def test_a_pickle_is_never_run(cluster: Cluster, table: str, saved: Path) -> None:
-    assert "'hook') may hold" in refusal(cluster, saved / "with_command", f"{table}=user")
+    message = refusal(cluster, saved / "with_command", f"{table}=user")
+    assert "'hook') may hold" in message
+    assert message.endswith("give numbered=True")
     run(
         SHEAF,
         "publish",

@@ -217,22 +217,32 @@ PUBLISHED = {
         | {name: b"PK" for name in ("optimizer.pt", "scheduler.pt", "rng_state_0.pth", "training_args.bin")},
         CHOOSE,
         "config.json",
-        needs="--skip config.json --skip norm.num_batches_tracked --skip optimizer.pt "
-        "--skip pytorch_model.bin --skip rng_state_0.pth --skip scheduler.pt --skip training_args.bin",
+        needs="--numbered",
     ),
     "settings, metrics and logs": Output(
         NUMBERED
         | {"TABLE/meta.json": {"epoch": 1, "version": 2}, "hparams.yaml": b"lr: 0.1\nlayers:\n- 512\n- 256\n"}
         | {"metrics.json": b'{"loss": NaN}', "train.log": b"step 1", "events.out.tfevents.1.host": b"\0"},
         says="numbered from 0",
-        needs="--skip events.out.tfevents.1.host --skip hparams.yaml --skip meta.json --skip metrics.json "
-        "--skip train.log",
+        needs="--numbered",
     ),
     "the same beside a table with IDs": Output(
         KEYED
         | {"TABLE/meta.json": {"epoch": 1}, "config.json": CONFIG, "train.log": b"1", "optimizer.pt": b"PK"},
         says="train.log",
         keyed=True,
+    ),
+    "a trainer's counters, and lists of other lengths": Output(
+        {
+            "m.pt": {
+                "TABLE.weight": VECTORS,
+                "epoch": 3,
+                "position_ids": np.arange(512)[None],
+                "params": [0, 1],
+            }
+            | DENSE
+        },
+        CHOOSE,
     ),
     "markers, a README and a licence": Output(
         NUMBERED | {"README.md": b"#", "LICENSE": b"", "_SUCCESS": b""}
@@ -245,8 +255,7 @@ PUBLISHED = {
         CHOOSE,
     ),
     "a note in the header": Output(
-        {"m.safetensors": {"TABLE": VECTORS, "notes": {"format": "pt", "base": "900"}}},
-        needs="--skip 'base:note'",
+        {"m.safetensors": {"TABLE": VECTORS, "notes": {"format": "pt", "step": "900"}}},
     ),
     "an object in an archive": Output(
         {"m.npz": {"TABLE": VECTORS, "config": {"lr": 0.1}}}, CHOOSE, needs="--skip config"
@@ -274,13 +283,12 @@ PUBLISHED = {
         MODEL | {"runs/a/events.out.tfevents.1": b""},
         CHOOSE,
         "runs",
-        needs="--skip norm.num_batches_tracked --skip runs",
     ),
     "another table's IDs": Output(
         NUMBERED | {"other/vectors.npy": VECTORS, "other/ids.npy": IDS, "other_ids.csv": IDS},
         CHOOSE,
         "other_ids.csv",
-        needs="--skip other --skip other_ids.csv",
+        needs="--numbered",
     ),
     "anything beside a chosen table with IDs": Output(
         KEYED | {"train.csv": IDS}, CHOOSE, "train.csv", keyed=True
@@ -295,13 +303,13 @@ PUBLISHED = {
         }
         | {"item_id_map.json": ROW_OF},
         "--table TABLE=user_id",
-        needs="--skip item_id.momentum1 --skip item_id_map.json --skip user_id.momentum1",
+        needs="--numbered",
     ),
     "a skipped vocabulary": Output(
         MODEL | {"vocab.json": {"a": 0, "b": 1}}, f"{CHOOSE} --skip vocab.* --skip norm.*", "vocab.json"
     ),
     "one array among others": Output(
-        {"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy", needs="--skip b_ids.npy"
+        {"a.npy": VECTORS, "b.npy": CODES, "b_ids.npy": IDS}, CHOOSE, path="a.npy", needs="--numbered"
     ),
     "an archive beside a table's folder": Output(
         {"TABLE.npz": {"ids": IDS, "vectors": VECTORS}, "zTABLE/vectors.npy": CODES}, keyed=True
@@ -401,9 +409,9 @@ PUBLISHED = {
                 "position_ids": np.arange(512)[None],
             }
         },
-        CHOOSE,
+        f"{CHOOSE} --numbered",
         rows=CODES,
-        needs="--skip other.weight_scale --skip position_ids --skip TABLE.momentum1",
+        needs="--skip other.weight_scale --skip TABLE.momentum1",
     ),
     "codes with their scales chosen too": Output(
         {"m.safetensors": {"TABLE.weight": CODES, "TABLE.weight_scale": SCALES} | WEIGHTS},
@@ -415,7 +423,7 @@ PUBLISHED = {
         {"m.safetensors": {"TABLE.weight": CODES, "TABLE.weight_scale": SCALES} | DENSE},
         f"{CHOOSE} --table TABLE.weight_scale",
         rows=CODES,
-        needs="--skip norm.num_batches_tracked --skip top.bias",
+        needs="--skip top.bias",
     ),
     "parts whose notes differ": Output(
         {
@@ -431,7 +439,6 @@ PUBLISHED = {
     ),
     "a note that is named like a tensor": Output(
         {"TABLE/m.safetensors": {"vectors": VECTORS, "notes": {"vectors": "9", "TABLE": "me"}}},
-        needs="--skip 'TABLE:note' --skip 'vectors:note'",
     ),
     "a folder that only sounds like a part": Output(
         {"part-0-of-2/TABLE/vectors.npy": VECTORS}, path="part-0-of-2", needs="--skip 'part-0-of-2:count'"
@@ -440,7 +447,11 @@ PUBLISHED = {
         {"rank64.npz": {"TABLE": VECTORS}}, needs="--skip 'rank64.npz:count'"
     ),
     "a value that is named like PATH": Output(
-        {"run/m.npz": {"TABLE": VECTORS, "run": np.array(80)}}, CHOOSE, path="run", needs="--skip run"
+        {"run/m.npz": {"TABLE": CODES, "run": np.array(0.5)}},
+        CHOOSE,
+        path="run",
+        rows=CODES,
+        needs="--skip run",
     ),
     "the bits of bfloat16": Output({"TABLE/vectors.npy": BITS.view(np.int16)}, "--dtype bfloat16", rows=BITS),
     "HugeCTR's whole output": Output(
@@ -640,15 +651,35 @@ REFUSED = {
     "IDs as scalar tensors": Output(
         {"m.pt": {"TABLE.weight": VECTORS, "TABLE.ids": [*torch.tensor(IDS)]}}, CHOOSE, ".ids.*'"
     ),
+    "IDs as scalar tensors under any name": Output(
+        {"m.pt": {"TABLE.weight": VECTORS, "order": [*torch.tensor(IDS)]}}, CHOOSE, "may hold the IDs"
+    ),
+    "deletes as scalar tensors under any name": Output(
+        {"m.pt": KEYED_TENSORS | {"old": [*torch.tensor(IDS[:2])]}}, DELTA, "--skip 'old.*'"
+    ),
+    **{
+        f"IDs in {kind}": Output(
+            {"m.pt": {"TABLE.weight": VECTORS, "order": order}}, CHOOSE, "may hold the IDs"
+        )
+        for kind, order in {
+            "a map": ROW_OF,
+            "a list of pairs": list(ROW_OF.items()),
+            "a matrix of pairs": np.array(list(ROW_OF.items())),
+            "a list for each rank": IDS.reshape(2, -1).tolist(),
+            "a set": set(ROW_OF),
+        }.items()
+    },
     "IDs as Python's floats": Output(
-        {"m.pt": {"TABLE": VECTORS, "order": (IDS * 1.0).tolist()}}, CHOOSE, "--skip order"
+        {"m.pt": {"TABLE": VECTORS, "order": (IDS * 1.0).tolist()}}, CHOOSE, "'order') may hold the IDs"
     ),
     "IDs as a tensor's attribute": Output(
         {"m.pt": {"TABLE": with_attribute(order=torch.tensor(IDS))}}, CHOOSE, ".order"
     ),
     **{
         f"IDs as a column of {kind}": Output(
-            {"m.npz": {"TABLE": VECTORS, "order": IDS.astype(kind)[:, None]}}, CHOOSE, "--skip order"
+            {"m.npz": {"TABLE": VECTORS, "order": IDS.astype(kind)[:, None]}},
+            CHOOSE,
+            "'order') may hold the IDs",
         )
         for kind in ("str", "float64", "float32", "int16")
     },
@@ -659,14 +690,14 @@ REFUSED = {
         {"m.pt": {"TABLE": CODES, "TABLE.ids": IDS, "alpha": 0.5}}, CHOOSE, "--skip alpha"
     ),
     "IDs that two tables share": Output(
-        {"m.npz": {"TABLE": VECTORS, "b": VECTORS, "b.ids": IDS}}, CHOOSE, "--skip b.ids"
+        {"m.npz": {"TABLE": VECTORS, "b": VECTORS, "b.ids": IDS}}, CHOOSE, "b.ids"
     ),
     "a first row as a scalar": Output(
-        {"m.npz": {"TABLE": VECTORS, "base": np.array(80)}}, CHOOSE, "--skip base"
+        {"m.npz": {"TABLE": VECTORS, "first_row": np.array(80)}}, CHOOSE, "first_row"
     ),
     "IDs in the model's other format": Output(
         {"model.safetensors": {"TABLE.weight": VECTORS}, "model.pt": {"TABLE.ids": IDS}},
-        says="--skip model.pt",
+        says="model.pt",
     ),
     "a part in another format": Output(
         {"m-0-of-2.safetensors": KEYED_TENSORS, "m-0-of-2.pt": KEYED_TENSORS, "m-1-of-2.pt": KEYED_TENSORS},

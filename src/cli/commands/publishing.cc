@@ -72,17 +72,28 @@ void FolderFlags::AddTo(Command& command) {
   command
       .Option("--dtype", &types,
               "[TABLE=]TYPE: what untyped files hold, such as bfloat16 or int8_rowwise. Never converts")
+      .Option("--cast", &casts,
+              "[TABLE=]TYPE: convert floats to float32, float16, bfloat16, int8_rowwise or int4_rowwise, as "
+              "PyTorch does")
+      .Option("--check", &check, "finite: refuse a row with a NaN or an infinity")
       .Option("--dim", &dims, "[TABLE=]N: the dimension of HugeCTR's emb_vector files")
       .Option("--table", &tables,
-              "NAME[=SOURCE]: read only this table from PATH, or rename it; may be repeated")
+              "NAME[=SOURCE]: read only this table from PATH, or rename it; may have a * or be repeated")
+      .Option("--numbered", &numbered, "In each table without IDs, row i has ID i, whatever lies beside it")
       .Option("--skip", &skip, "PATTERN: pass over files, folders and tensors so named; may be repeated");
 }
 
 Result<FolderOptions> FolderFlags::Parse(bool delta) const {
-  FolderOptions options{
-      .delta = delta, .only = {tables.begin(), tables.end()}, .skip = {skip.begin(), skip.end()}};
+  FolderOptions options{.delta = delta,
+                        .only = {tables.begin(), tables.end()},
+                        .skip = {skip.begin(), skip.end()},
+                        .numbered = numbered};
   SHEAF_ASSIGN(options.types, ParsePerTable("--dtype", types, ParseElementType));
   SHEAF_ASSIGN(options.dims, ParsePerTable("--dim", dims, ParseDim));
+  SHEAF_ASSIGN(options.casts, ParsePerTable("--cast", casts, ParseElementType));
+  if (check && check != "finite")
+    return Error(Code::kInvalidArgument, "--check takes finite, not \"", *check, "\"");
+  options.check_finite = check.has_value();
   return options;
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,8 +19,11 @@ struct FolderFlags {
   std::vector<std::string> dims;
   std::vector<std::string> tables;
   std::vector<std::string> skip;
+  std::vector<std::string> casts;
+  std::optional<std::string> check;
+  bool numbered = false;
 
-  // Adds --dtype, --dim, --table and --skip.
+  // Adds the flags that say how to read PATH.
   void AddTo(Command& command);
   Result<FolderOptions> Parse(bool delta) const;
 };

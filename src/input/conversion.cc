@@ -1,0 +1,138 @@
+#include "input/conversion.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/bytes.h"
+#include "batch/lanes.h"
+#include "input/conflict.h"
+#include "input/float_rows.h"
+#include "model/manifest.h"
+
+namespace sheaf {
+namespace {
+
+// Rows of two-byte floats are widened a block at a time, which stays in the first cache.
+constexpr size_t kBlockValues = 4096;
+
+Status RefuseRow(std::string_view table, std::string_view place, uint64_t id, const auto&... why) {
+  return Error(Code::kInvalidArgument, "table '", table, "', ID ", IdText(id), ", in ", place, ": ", why...);
+}
+
+class ConvertedRows final : public RowSource {
+ public:
+  ConvertedRows(InputTable from, TableShape to, bool check_finite)
+      : from_(std::move(from)), to_(to), check_finite_(check_finite) {}
+
+  Status VisitRows(const RowVisitor& visit, size_t chunk_bytes) const override {
+    Buffers buffers;
+    const auto convert = [&](std::string_view place, std::span<const uint64_t> ids, ByteSpan rows) {
+      if (!Convert(rows, buffers)) return Explain(place, ids, rows, buffers);
+      return visit(place, ids, to_ == from_.shape ? rows : ByteSpan(buffers.converted));
+    };
+    return from_.VisitRows(convert, chunk_bytes);
+  }
+
+  Status VisitDeletes(const IdVisitor& visit) const override { return from_.source->VisitDeletes(visit); }
+  Status VisitIds(const IdVisitor& visit) const override { return from_.source->VisitIds(visit); }
+
+ private:
+  struct Buffers {
+    std::vector<float> widened;
+    std::vector<std::byte> converted;
+  };
+
+  // False if some row is refused.
+  bool Convert(ByteSpan rows, Buffers& buffers) const {
+    if (check_finite_ && !AreFinite(rows, from_.shape)) return false;
+    if (to_ == from_.shape) return true;
+    const size_t count = rows.size() / from_.shape.row_bytes();
+    const size_t block = std::max<size_t>(1, kBlockValues / to_.dim);
+    buffers.converted.resize(count * to_.row_bytes());
+    for (size_t first = 0; first < count; first += block) {
+      const size_t some = std::min(block, count - first);
+      const ByteSpan values =
+          AsFloat32(rows.subspan(first * from_.shape.row_bytes(), some * from_.shape.row_bytes()), buffers);
+      const auto out = std::span(buffers.converted).subspan(first * to_.row_bytes(), some * to_.row_bytes());
+      if (!RoundRows(values, to_, out)) return false;
+    }
+    return true;
+  }
+
+  ByteSpan AsFloat32(ByteSpan rows, Buffers& buffers) const {
+    if (from_.shape.type == ElementType::kFloat32) return rows;
+    buffers.widened.resize(rows.size() / ElementBytes(from_.shape.type));
+    SHEAF_CHECK(Dequantize(from_.shape, rows, buffers.widened).ok());
+    return std::as_bytes(std::span(buffers.widened));
+  }
+
+  Status Explain(std::string_view place, std::span<const uint64_t> ids, ByteSpan rows,
+                 Buffers& buffers) const {
+    const size_t row_bytes = from_.shape.row_bytes();
+    for (size_t i = 0; i < ids.size(); ++i) {
+      const ByteSpan row = rows.subspan(i * row_bytes, row_bytes);
+      if (Convert(row, buffers)) continue;
+      const std::string_view type = ElementTypeName(to_.type);
+      if (!AreFinite(row, from_.shape) && (check_finite_ || IsRowwise(to_.type))) {
+        return RefuseRow(from_.name, place, ids[i], "the row has a NaN or an infinity",
+                         check_finite_ ? "" : Cat(", which ", type, " cannot hold"));
+      }
+      return RefuseRow(from_.name, place, ids[i], "a value would overflow ", type);
+    }
+    return Error(Code::kInvalidArgument, place, " changed while it was read");
+  }
+
+  const InputTable from_;
+  const TableShape to_;
+  const bool check_finite_;
+};
+
+Result<TableShape> ShapeAfter(const InputTable& table, std::optional<ElementType> cast) {
+  if (!cast || cast == table.shape.type) return table.shape;
+  const std::string_view own = ElementTypeName(table.shape.type);
+  if (!IsFloat(table.shape.type)) {
+    return Error(Code::kInvalidArgument, table.origin, " holds ", own, ", and only floats can be cast. ",
+                 "To leave this table as it is, give --cast ", table.name, "=", own);
+  }
+  if (!IsFloat(*cast) && !IsRowwise(*cast)) {
+    return Error(Code::kInvalidArgument, "cannot cast table '", table.name, "' to ", ElementTypeName(*cast),
+                 ", which has no scale: choose float32, float16, bfloat16, int8_rowwise or int4_rowwise");
+  }
+  const TableShape shape{table.shape.dim, *cast};
+  SHEAF_TRY(ValidateShape(shape).Within(Cat("cannot cast table '", table.name, "' to ", ShapeText(shape))));
+  return shape;
+}
+
+}  // namespace
+
+Status ConvertInput(const PerTable<ElementType>& casts, bool check_finite, Input& input) {
+  std::map<std::string, ElementType> unknown = casts.named;
+  for (const InputTable& table : input.tables) unknown.erase(table.name);
+  if (!unknown.empty())
+    return Error(Code::kInvalidArgument, "there is no table '", unknown.begin()->first, "' to cast");
+  input.checks_values = check_finite;
+  for (InputTable& table : input.tables) {
+    if (table.shape.dim == 0) continue;
+    SHEAF_ASSIGN(const TableShape shape, ShapeAfter(table, casts.For(table.name)));
+    if (shape == table.shape && !check_finite) continue;
+    table.source = std::make_shared<ConvertedRows>(table, shape, check_finite);
+    table.shape = shape;
+  }
+  return {};
+}
+
+Status NarrowFloat64(std::string_view table, std::string_view place, std::span<const uint64_t> ids,
+                     ByteSpan rows, std::span<std::byte> out) {
+  const lanes::DefaultMode mode;
+  const size_t count = out.size() / sizeof(float);
+  for (size_t i = 0; i < count; ++i) {
+    const auto value = Load<double>(&rows[i * sizeof(double)]);
+    const auto rounded = static_cast<float>(value);
+    if (std::isinf(rounded) && !std::isinf(value))
+      return RefuseRow(table, place, ids[i / (count / ids.size())], "a value would overflow float32");
+    Store(&out[i * sizeof(float)], rounded);
+  }
+  return {};
+}
+
+}  // namespace sheaf
