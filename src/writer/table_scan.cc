@@ -64,7 +64,7 @@ Status TableScanner::Locate() {
 }
 
 Status TableScanner::Scan(const std::string& table, Content content, const Visitor& visit) {
-  SHEAF_TRY(Locate());
+  if (version_.holders.empty()) SHEAF_TRY(Locate());
   const std::optional<uint32_t> position = version_.manifest.FindTable(table);
   if (!position) return Error(Code::kConflict, "version ", version_.manifest.number, " has no table ", table);
   const TableEntry entry = version_.manifest.tables[*position];

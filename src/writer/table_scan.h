@@ -22,8 +22,8 @@ struct HeldVersion {
 class TableScanner {
  public:
   struct Options {
-    // Asked at the start, and again whenever every holder of a shard has failed. It may name another version
-    // with the same rows in the same places.
+    // Asked for the first table, and again whenever every holder of a shard has failed. It may name another
+    // version with the same rows in the same places.
     std::function<Result<HeldVersion>()> locate;
     Duration patience{};           // for a shard that no holder serves
     std::function<Status()> poll;  // several times a second; a failure ends the scan

@@ -20,13 +20,13 @@ class TableScanTest : public testing::Test {
   }
 
   // `act` runs on the holder's loop, several times a second.
-  Status Scan(const std::function<void()>& act) {
+  Status Scan(const std::function<void()>& act, int times = 1) {
     HeldVersion held{.manifest = {.plan = {.shards = 1}, .tables = {{"t", {8, ElementType::kUint8}}}},
                      .holders = {{{.name = "node", .address = server_.address()}}}};
     held.holders[0].insert(held.holders[0].begin(), other_holders_.begin(), other_holders_.end());
-    bool located = false;
+    locates_ = 0;
     const auto locate = [&]() -> Result<HeldVersion> {
-      if (std::exchange(located, true)) SHEAF_TRY(later_views_);
+      if (locates_++ > 0) SHEAF_TRY(later_views_);
       return held;
     };
     const auto poll = [&] {
@@ -34,12 +34,15 @@ class TableScanTest : public testing::Test {
       return Status();
     };
     TableScanner scanner(Security::Insecure(), {.locate = locate, .poll = poll});
-    return scanner.Scan("t", TableScanner::Content::kRows, [](const RecordBatch&) { return Status(); });
+    for (; times > 0; --times)
+      SHEAF_TRY(scanner.Scan("t", TableScanner::Content::kRows, [](const RecordBatch&) { return Status(); }));
+    return {};
   }
 
   EventLoop loop_{"node"};
   std::vector<Responder> calls_;
   Time last_called_;
+  int locates_ = 0;
   Status later_views_;
   std::vector<NodeInfo> other_holders_;
   Server server_{loop_, Security::Insecure({.role = Role::kShard, .name = "node"})};
@@ -82,6 +85,16 @@ TEST_F(TableScanTest, AnOutageOfTheSeedsTooIsOutwaitedButARetiredVersionIsNot) {
   loop_.Call([&] { calls_.clear(); });
   later_views_ = {Code::kVersionUnavailable, "retired"};
   EXPECT_EQ(Scan(fail_once).code(), Code::kVersionUnavailable);
+}
+
+// Each answer lists all the tables, so asking for each would be quadratic.
+TEST_F(TableScanTest, AVersionIsLocatedOnceForAllItsTables) {
+  const auto answer = [&] {
+    for (const Responder& call : std::exchange(calls_, {}))
+      call.Reply(ScannedRows{.records = {.table = "t", .row_bytes = 8}});
+  };
+  EXPECT_EQ(Scan(answer, /*times=*/3).message(), "");
+  EXPECT_EQ(locates_, 1);
 }
 
 TEST_F(TableScanTest, ASilentHolderIsGivenUp) {
