@@ -56,3 +56,33 @@ So on loopback a diff of short rows is no faster. It is meant to save the networ
 NumPy has no bfloat16, and a restore should need no flag, so such vectors are a safetensors file. So are tables with names
 such as `..` or `a.tmp`, which a folder cannot have. `SHA256SUMS` costs the restore a second reading, but without it a copy
 that lost a whole table's folder would publish with no error.
+
+## Thousands of tables
+
+2027-01-10. A diff asked the leader where its base was before each table, and each answer lists every table twice. An export copied its list as often.
+The scanner now asks once, and again only when all of a shard's holders have failed.
+
+Seconds of CPU for a diff with no change, of tables of four rows, on one shard. Each is one run, on cores that were far too busy for wall times.
+
+| Tables | The controllers, before | After | The command, before | After |
+|---|---|---|---|---|
+| 256 | 0.75 | 0.11 | 0.32 | 0.10 |
+| 1,024 | 8.62 | 0.27 | 1.65 | 0.34 |
+| 4,096 | 6.04 for the first 360 or so, where it was stopped | 1.89 | 3.17 for those | 3.73 |
+
+A whole publish of the 4,096 took the command 3.05 s. That is another product, of the tables and the 1,280 tensors in the files beside theirs, which it must rule out as IDs. It was left.
+
+## The changes since a version
+
+2027-01-10. Catching a second region up by `export` and `--diff` had moved 235 MB for 136 KB of changes. `export --since N` writes only a delta.
+
+| Option | Outcome |
+|---|---|
+| The nodes send their deltas' layers | The least to read, but layers are merged, and say nothing across a rebuild, a rollback or a rebalance. Not built. |
+| The diff's join, with the newer version as its input | It reads every row twice, and needs the same order both times, which a scan of several replicas does not promise. Not built. |
+| **Join both versions' checksums, and look the changed rows up** | **Chosen.** It works between any two versions and plans. The rows that it gets must add up to the checksums that chose them. |
+
+So the folder is small, but the exporter still reads 32 bytes for each row, and belongs beside the source. It also scans tables that have not changed, since only a controller knows their
+checksums, and an export needs none. A mirror that follows each second will need the first option.
+
+Every table in such a folder has a `deleted` list, even an empty one, so that forgetting `--delta` is refused. Unlike a whole export it counts as news, and so makes no later delta name a base.

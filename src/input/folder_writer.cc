@@ -133,12 +133,13 @@ class ArrayWriter {
 };
 
 // The readers' rules for names decide, so a name that they would change is found now and not in a restore.
-Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables) {
+Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables, bool is_delta) {
   SHEAF_ASSIGN(const std::vector<InputTable> read,
-               TablesInFolder(folder, {.skip = {std::string(kSumsFile)}}));
+               TablesInFolder(folder, {.delta = is_delta, .skip = {std::string(kSumsFile)}}));
   for (const TableEntry& table : tables) {
-    const auto found = std::ranges::find(read, table.name, &InputTable::name);
-    if (found == read.end() || found->shape != table.shape || found->rows != table.rows)
+    const auto found = std::ranges::lower_bound(read, table.name, {}, &InputTable::name);
+    if (found == read.end() || found->name != table.name || found->shape != table.shape ||
+        found->rows != table.rows)
       return Error(Code::kInvalidArgument, "no file can hold a table with the name '", table.name, "'");
   }
   return {};
@@ -154,42 +155,57 @@ Result<std::string> WriteMetadata(const fs::path& folder, const Metadata& meta) 
   return digest.Hex();
 }
 
-Status WriteTables(const fs::path& folder, const Manifest& version,
-                   const std::function<Status(const TableEntry&, const RowSink&)>& fill, Made& made) {
-  const std::span<const TableEntry> tables = version.tables;
+Status WriteTable(const fs::path& folder, const TableEntry& table, size_t number, const TableContent& content,
+                  Made& made, Digests& digests) {
+  const auto list = [](std::string_view role, uint64_t count) {
+    return ArraySpec{role, {"<u8", "U64"}, {count}, count * sizeof(uint64_t)};
+  };
+  ArrayWriter ids(made);
+  ArrayWriter vectors(made);
+  SHEAF_TRY(ids.Open(folder, table.name, number, list("ids", content.rows)));
+  SHEAF_TRY(vectors.Open(folder, table.name, number,
+                         {"vectors",
+                          NamesOf(table.shape.type),
+                          {content.rows, table.shape.columns()},
+                          content.rows * table.shape.row_bytes()}));
+  SHEAF_TRY(content.fill([&](ByteSpan some_ids, ByteSpan rows) {
+    SHEAF_TRY(ids.Append(some_ids));
+    return vectors.Append(rows);
+  }));
+  for (ArrayWriter* array : {&ids, &vectors}) SHEAF_TRY(array->Finish(digests));
+  if (!content.fill_deletes) return {};
+  ArrayWriter deleted(made);
+  SHEAF_TRY(deleted.Open(folder, table.name, number, list("deleted", content.deletes)));
+  SHEAF_TRY(content.fill_deletes(
+      [&](std::span<const uint64_t> some) { return deleted.Append(std::as_bytes(some)); }));
+  return deleted.Finish(digests);
+}
+
+Status WriteTables(const fs::path& folder, const Manifest& version, const TableOffer& offer, Made& made) {
   Digests digests;
   if (!version.meta.empty()) {
     made.push_back(folder / kExportMetadata);
     SHEAF_ASSIGN(digests[std::string(kExportMetadata)].digest, WriteMetadata(folder, version.meta));
   }
-  for (size_t i = 0; i < tables.size(); ++i) {
-    const TableEntry& table = tables[i];
-    ArrayWriter ids(made);
-    ArrayWriter vectors(made);
-    SHEAF_TRY(ids.Open(folder, table.name, i,
-                       {"ids", {"<u8", "U64"}, {table.rows}, table.rows * sizeof(uint64_t)}));
-    SHEAF_TRY(vectors.Open(folder, table.name, i,
-                           {"vectors",
-                            NamesOf(table.shape.type),
-                            {table.rows, table.shape.columns()},
-                            table.rows * table.shape.row_bytes()}));
-    SHEAF_TRY(fill(table, [&](ByteSpan some_ids, ByteSpan rows) {
-      SHEAF_TRY(ids.Append(some_ids));
-      return vectors.Append(rows);
+  std::vector<TableEntry> written;
+  bool is_delta = false;
+  for (const TableEntry& table : version.tables) {
+    SHEAF_TRY(offer(table, [&](const TableContent& content) {
+      is_delta = content.fill_deletes != nullptr;
+      written.push_back({table.name, table.shape, content.rows});
+      return WriteTable(folder, table, written.size() - 1, content, made, digests);
     }));
-    for (ArrayWriter* array : {&ids, &vectors}) SHEAF_TRY(array->Finish(digests));
   }
   made.push_back(folder / kSumsFile);
   SHEAF_TRY(WriteSums(folder, {.files = std::move(digests)}, Cat(kExportSumsTitle, version.number, "\n")));
   if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
   SHEAF_TRY(SyncPath(folder));
-  return CheckReadsBack(folder, tables);
+  return CheckReadsBack(folder, written, is_delta);
 }
 
 }  // namespace
 
-Status WriteVersionFolder(const fs::path& folder, const Manifest& version,
-                          const std::function<Status(const TableEntry&, const RowSink&)>& fill) {
+Status WriteVersionFolder(const fs::path& folder, const Manifest& version, const TableOffer& offer) {
   SHEAF_TRY(MakeFolders(folder));
   std::error_code error;
   // Of two exports into one folder, only one can make the marker.
@@ -199,7 +215,7 @@ Status WriteVersionFolder(const fs::path& folder, const Manifest& version,
   }
   Status status = SyncPath(folder);
   Made made;
-  if (status.ok()) status = WriteTables(folder, version, fill, made);
+  if (status.ok()) status = WriteTables(folder, version, offer, made);
   if (status.ok()) return {};
   bool is_gone = true;
   for (const fs::path& own : made | std::views::reverse) {

@@ -16,8 +16,8 @@ TEST(FolderWriterTest, AFailureRemovesOnlyWhatItWrote) {
   Manifest version;
   version.tables = {{"a", {2, ElementType::kUint8}}, {"b", {2, ElementType::kUint8}}};
   version.meta = {{"step", "1"}};
-  const auto fail_at_b = [&](const TableEntry& table, const RowSink&) {
-    if (table.name == "a") return Status();
+  const auto fail_at_b = [&](const TableEntry& table, const TableSink& write) {
+    if (table.name == "a") return write({.fill = [](const RowSink&) { return Status(); }});
     out.Put("dense.pt", "").Put("other/ids.npy", "").Put("a/notes", "");
     return Status(Code::kCancelled, "interrupted");
   };

@@ -117,7 +117,7 @@ class TableFinder {
     const fs::path file = path_ / kExportMetadata;
     if (std::erase(listing_.by_products, file) == 0 || bystanders_.Skips(file)) return {};
     SHEAF_TRY(watch_.AddFile(file));
-    if (options_.only.empty() && !options_.delta) {
+    if (options_.only.empty()) {
       SHEAF_ASSIGN(meta_, ReadExportMetadata(file));
     } else {
       listing_.not_data.push_back(file);
@@ -498,6 +498,14 @@ bool IsExported(const FoundTable& table, const RecordedSums& sums) {
   });
 }
 
+// Its rows are news, as a trainer's are, and not those of an earlier moment.
+bool IsExportOfChanges(const PartsByTable& found) {
+  return std::ranges::all_of(found, [](const auto& table) {
+    const std::optional<ArrayFile>& deleted = table.second.parts.front().deleted;
+    return deleted && deleted->exported;
+  });
+}
+
 // An index or a total inside one part's folder, or after a rank's number, says nothing of the other parts.
 TableSource SourceOf(const fs::path& path, const FoundTable& table, const std::set<std::string>& skip) {
   TableSource source{.name = table.source,
@@ -555,7 +563,7 @@ Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& opti
   }
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
   SHEAF_TRY(ConvertInput(options.casts, options.check_finite, input));
-  input.meta = finder.meta();
+  if (!options.delta || IsExportOfChanges(found)) input.meta = finder.meta();
   for (const auto& [name, table] : found) input.is_export |= IsExported(table, {});
   return found;
 }
@@ -608,9 +616,10 @@ Result<Input> ScanVersionFolder(const fs::path& path, const FolderOptions& optio
   SHEAF_TRY(CheckLostNothing(path, found, sums, options));
   SHEAF_TRY(CheckUnmarkedTables(tables, input.watch, sums, options.skip));
   std::ranges::move(bystanders.Notices(), std::back_inserter(input.passed_over));
+  if (IsExportOfChanges(found)) input.is_export = false;
   for (InputTable& table : input.tables) {
     const FoundTable& own = found.at(table.name);
-    if (IsExported(own, sums)) continue;
+    if (input.is_export && IsExported(own, sums)) continue;
     SHEAF_ASSIGN(table.files,
                  SurveySource(SourceOf(path, own, options.skip), sums, options.skip, options.delta));
   }

@@ -16,11 +16,6 @@ constexpr uint64_t kNoRow = UINT64_MAX;
 constexpr size_t kFewestSlots = 1024;
 constexpr size_t kBitsPerRowInMemory = 64;
 
-struct ServedRow {
-  uint64_t id = 0;
-  uint64_t checksum = 0;
-};
-
 struct InputRow {
   uint64_t id = 0;
   uint64_t checksum = 0;
@@ -65,8 +60,8 @@ class Differ {
   }
 
   Status AddServed(const RecordBatch& batch) {
-    for (size_t at = 0; at < batch.ids.size(); at += sizeof(uint64_t)) {
-      const ServedRow row{Load<uint64_t>(batch.ids.data() + at), Load<uint64_t>(batch.rows.data() + at)};
+    for (size_t i = 0; i < batch.upserts(); ++i) {
+      const ServedRow row = ServedRowOf(batch, i);
       SHEAF_TRY(served_.Add(GroupOf(row.id), row));
     }
     return {};

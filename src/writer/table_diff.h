@@ -10,9 +10,21 @@
 
 namespace sheaf {
 
+// Gives the visitor each served ID once, with the row's checksum in place of the row.
+using ChecksumScan = std::function<Status(const std::function<Status(const RecordBatch&)>&)>;
+
+struct ServedRow {
+  uint64_t id = 0;
+  uint64_t checksum = 0;
+};
+
+inline ServedRow ServedRowOf(const RecordBatch& checksums, size_t index) {
+  const size_t at = index * sizeof(uint64_t);
+  return {Load<uint64_t>(checksums.ids.data() + at), Load<uint64_t>(checksums.rows.data() + at)};
+}
+
 struct DiffEnds {
-  // Gives the visitor each served ID once, with the row's checksum in place of the row.
-  std::function<Status(const std::function<Status(const RecordBatch&)>&)> scan_served;
+  ChecksumScan scan_served;
   RowVisitor write;
   IdVisitor remove;
   // Called often, with how many more of the input's rows have been read. They are read twice.

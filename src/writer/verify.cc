@@ -2,25 +2,16 @@
 
 #include <algorithm>
 #include <cstring>
-#include <future>
 #include <random>
-#include <stop_token>
-#include <thread>
 
 #include "base/bytes.h"
-#include "base/clock.h"
 #include "base/hash.h"
 #include "client/describe.h"
 #include "input/conflict.h"
-#include "writer/retry.h"
+#include "writer/fetch_rows.h"
 
 namespace sheaf {
 namespace {
-
-constexpr size_t kMaxLookupBytes = size_t{4} << 20;
-constexpr auto kLookupDeadline = 5s;
-constexpr int kLookupAttempts = 5;
-constexpr Duration kRetryPause = 200ms;
 
 // Files may repeat a row, so their row count alone could hide as many served rows that they lack.
 Result<uint64_t> CountDistinctIds(const InputTable& table, uint64_t ids_per_pass) {
@@ -59,7 +50,7 @@ class TableChecker {
     const auto compare_rows = [this](std::string_view source, std::span<const uint64_t> ids, ByteSpan rows) {
       return Compare(source, ids, rows.data());
     };
-    SHEAF_TRY(files_.VisitRows(compare_rows, kMaxLookupBytes));
+    SHEAF_TRY(files_.VisitRows(compare_rows, kMaxFetchBytes));
     SHEAF_TRY(files_.VisitDeletes([this](std::string_view source, std::span<const uint64_t> ids) {
       return Compare(source, ids, nullptr);
     }));
@@ -78,17 +69,18 @@ class TableChecker {
   // `expected` is null for IDs that must have no row.
   Status Compare(std::string_view source, std::span<const uint64_t> ids, const std::byte* expected) {
     const size_t row_bytes = served_.shape.row_bytes();
-    const size_t step = std::min(kMaxLookupBytes / row_bytes, kMaxRequestIds);
+    const size_t step = MostRowsToFetch(served_.shape);
     for (size_t first = 0; first < ids.size(); first += step) {
       const std::span<const uint64_t> some = ids.subspan(first, std::min(step, ids.size() - first));
-      SHEAF_TRY(Fetch(some));
+      SHEAF_TRY(FetchRows(snapshot_, served_.name, served_.shape, some, options_.interrupted, fetched_));
       for (size_t i = 0; i < some.size(); ++i) {
-        const bool found = statuses_[i] == RowStatus::kFound;
+        const bool found = fetched_.statuses[i] == RowStatus::kFound;
         if (expected == nullptr) {
           if (found) Note(verdict_.not_deleted, some[i], "is served, though deleted in", source);
         } else if (!found) {
           Note(verdict_.missing, some[i], "is not served, though it is in", source);
-        } else if (std::memcmp(&rows_[i * row_bytes], expected + (first + i) * row_bytes, row_bytes) != 0) {
+        } else if (std::memcmp(&fetched_.rows[i * row_bytes], expected + (first + i) * row_bytes,
+                               row_bytes) != 0) {
           Note(verdict_.different, some[i], "is served with other bytes than in", source);
         }
       }
@@ -98,34 +90,6 @@ class TableChecker {
     if (options_.on_progress) options_.on_progress(progress_);
     return {};
   }
-
-  Status Fetch(std::span<const uint64_t> ids) {
-    rows_.resize(ids.size() * served_.shape.row_bytes());
-    statuses_.resize(ids.size());
-    const auto length = static_cast<uint32_t>(ids.size());
-    const std::stop_source stop;
-    const Request request{.tables = {&served_.name, 1},
-                          .lengths = {&length, 1},
-                          .ids = ids,
-                          .deadline = kLookupDeadline,
-                          .cancel = stop.get_token()};
-    for (int attempt = 1;; ++attempt) {
-      if (IsInterrupted()) return Error(Code::kCancelled, "interrupted");
-      const auto outcome = std::make_shared<std::promise<Status>>();
-      std::future<Status> ended = outcome->get_future();
-      snapshot_.LookupAsync(
-          request, Output{.rows = rows_, .statuses = statuses_},
-          [outcome](const Result<Outcome>& result) { outcome->set_value(result.status()); });
-      while (ended.wait_for(kRetryPause) != std::future_status::ready) {
-        if (IsInterrupted()) stop.request_stop();
-      }
-      Status status = ended.get();
-      if (!WorthRetrying(status.code()) || attempt == kLookupAttempts) return status;
-      std::this_thread::sleep_for(kRetryPause);
-    }
-  }
-
-  bool IsInterrupted() const { return options_.interrupted && options_.interrupted(); }
 
   void Note(uint64_t& count, uint64_t id, std::string_view what, std::string_view source) {
     ++count;
@@ -140,8 +104,7 @@ class TableChecker {
   const VerifyOptions& options_;
   Progress& progress_;
   TableVerdict verdict_;
-  std::vector<std::byte> rows_;
-  std::vector<RowStatus> statuses_;
+  FetchedRows fetched_;
 };
 
 }  // namespace

@@ -285,3 +285,51 @@ def test_a_diff_commits_only_what_equals_its_input(cluster: Cluster, table: str)
     with pytest.raises(package.ConflictError, match="checksums differ"):
         package.publish(cluster, {table: vectors}, diff=True, on_progress=change)
     assert cluster.status()["version"] == version
+
+
+def checksums(cluster: Cluster) -> dict[str, str]:
+    return next(each["checksums"] for each in sheaf(cluster, "versions") if each["current"])
+
+
+def test_exports_of_the_changes_keep_a_second_cluster_equal(tmp_path: Path) -> None:
+    tables = {
+        "a": (IDS, VECTORS),
+        "a.tmp": (IDS, random_bits(len(IDS), 3, ml_dtypes.bfloat16)),
+        "quiet": (IDS[:9], VECTORS[:9]),
+    }
+    with (
+        running_cluster(tmp_path / "source", "--shards", 3, "--routers", 0) as source,
+        running_cluster(tmp_path / "copy", "--shards", 1, "--routers", 0) as copy,
+    ):
+
+        def catch_up(since: int) -> tuple[int, int]:
+            found = sheaf(source, "export", "--since", since, out := tmp_path / f"since{since}")
+            assert "--delta" in refusal(copy, "publish", out)
+            sheaf(copy, "publish", "--delta", out)
+            assert checksums(copy) == checksums(source)
+            assert package.models(copy)["default"].meta == package.models(source)["default"].meta
+            return found["rows"], found["deletes"]
+
+        sheaf(source, "keep-versions", "--set", 8)
+        for each in source, copy:
+            package.publish(each, tables)
+        first = checksums(source)
+        assert checksums(copy) == first
+        assert len(set(first.values())) == 3
+
+        package.publish(source, {"a": ([IDS[0], IDS[1], 1, 2], VECTORS[[0, 5, 6, 7]])}, delta=True)
+        package.publish(source, deleted={"a": [2, IDS[9]], "a.tmp": IDS[:4]}, delta=True, meta={"step": "3"})
+        assert sheaf(source, "rebalance", "--lanes", 3)["version"] == 4
+        assert {name for name, each in checksums(source).items() if each == first[name]} == {"quiet"}
+        assert catch_up(1) == (2, 5)
+        assert not (tmp_path / "since1/quiet").exists()
+        assert catch_up(3) == (0, 0)
+
+        assert package.publish(source, {"a": (IDS, -VECTORS)}) == 5
+        assert catch_up(4) == (len(IDS), 1)
+        assert "would undo" in refusal(copy, "publish", "--delta", tmp_path / "since1")
+
+        package.publish(source, drop=["quiet"])
+        assert "table quiet" in refusal(source, "export", "--since", 5, tmp_path / "dropped")
+        assert "version 99" in refusal(source, "export", "--since", 99, tmp_path / "never")
+        assert not (tmp_path / "dropped").exists()

@@ -1,3 +1,5 @@
+#include "writer/export.h"
+
 #include <iostream>
 
 #include "cli/commands/commands.h"
@@ -6,8 +8,6 @@
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
 #include "client/describe.h"
-#include "input/folder_writer.h"
-#include "writer/table_scan.h"
 
 namespace sheaf {
 namespace {
@@ -15,6 +15,7 @@ namespace {
 struct ExportFlags : ClusterFlags {
   std::string out;
   std::optional<uint64_t> version;
+  std::optional<uint64_t> since;
 };
 
 Result<HeldVersion> Locate(NodeProbe& probe, std::optional<uint64_t> number) {
@@ -28,50 +29,63 @@ Result<HeldVersion> Locate(NodeProbe& probe, std::optional<uint64_t> number) {
   return held;
 }
 
+// A view waits for every seed, so a new one is fetched only for a table that is in trouble.
+TableScanner::Options ScanOf(const HeldVersion& held, NodeProbe& probe, const PublisherOptions& user) {
+  const auto locate = [&, is_first = true]() mutable -> Result<HeldVersion> {
+    if (std::exchange(is_first, false)) return held;
+    SHEAF_ASSIGN(HeldVersion again, Locate(probe, held.manifest.number));
+    if (again.manifest.identity == held.manifest.identity) return again;
+    return Error(Code::kConflict, "the cluster now has another version ", held.manifest.number);
+  };
+  const auto poll = [&] { return user.interrupted() ? Error(Code::kCancelled, "interrupted") : Status(); };
+  return {.locate = locate, .patience = user.patience, .poll = poll, .job = Uid::New()};
+}
+
+Result<Exported> ExportSince(const ExportFlags& flags, ScannedVersion version, NodeProbe& probe,
+                             const Security& security, const PublisherOptions& user) {
+  SHEAF_ASSIGN(const HeldVersion base, Locate(probe, flags.since));
+  SHEAF_ASSIGN(const auto client, Client::Connect({.cluster = flags.cluster,
+                                                   .path = LookupPath::kDirect,
+                                                   .reports_traffic = false,
+                                                   .interrupted = user.interrupted,
+                                                   .model = flags.model}));
+  TableScanner scanner(security, ScanOf(base, probe, user));
+  Result<Exported> exported = ExportChanges(flags.out, {base.manifest, scanner}, version,
+                                            *client->Snapshot(version.manifest.number), user);
+  scanner.EndJob();
+  return exported;
+}
+
 Status RunExport(const ExportFlags& flags) {
   if (flags.out.find("://") != std::string::npos)
     return Error(Code::kInvalidArgument, "export writes to a local folder; copy that to ", flags.out);
-  const PublisherOptions user = StartPublishing(flags);
+  PublisherOptions user = StartPublishing(flags);
+  user.on_progress = ReportOnStderr(flags.since ? "compared" : "exported");
   SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(flags.cluster, flags.model));
-  SHEAF_ASSIGN(Security security, Security::Load(config.credentials));
+  SHEAF_ASSIGN(const Security security, Security::Load(config.credentials));
   NodeProbe probe(config, security);
-  SHEAF_ASSIGN(HeldVersion held, Locate(probe, flags.version));
-  const Manifest manifest = held.manifest;
+  SHEAF_ASSIGN(const HeldVersion held, Locate(probe, flags.version));
+  const Manifest& manifest = held.manifest;
   const bool in_doubt = probe.in_doubt();
   if (in_doubt) std::cerr << DoubtNotice(manifest.number) << '\n';
   if (manifest.tables.empty()) return Error(Code::kNotFound, "version ", manifest.number, " has no tables");
 
-  // A view waits for every seed, so a new one is fetched only for a table that is in trouble.
-  bool located = false;
-  const auto locate = [&]() -> Result<HeldVersion> {
-    if (!std::exchange(located, true)) return held;
-    SHEAF_ASSIGN(held, Locate(probe, manifest.number));
-    if (held.manifest.identity == manifest.identity) return held;
-    return Error(Code::kConflict, "the cluster now has another version ", manifest.number);
-  };
-  const auto poll = [&] { return user.interrupted() ? Error(Code::kCancelled, "interrupted") : Status(); };
-  TableScanner scanner(std::move(security),
-                       {.locate = locate, .patience = user.patience, .poll = poll, .job = Uid::New()});
-
-  uint64_t done = 0;
-  uint64_t total = 0;
-  for (const TableEntry& table : manifest.tables) total += table.rows;
-  ProgressMeter meter("exported");
-  const auto fill = [&](const TableEntry& table, const RowSink& sink) {
-    located = false;
-    return scanner.Scan(table.name, TableScanner::Content::kRows, [&](const RecordBatch& batch) {
-      meter.Update(done += batch.upserts(), total);
-      return sink(batch.ids, batch.rows);
-    });
-  };
-  const Status written = WriteVersionFolder(flags.out, manifest, fill);
+  TableScanner scanner(security, ScanOf(held, probe, user));
+  const Result<Exported> exported = flags.since
+                                        ? ExportSince(flags, {manifest, scanner}, probe, security, user)
+                                        : ExportVersion(flags.out, {manifest, scanner}, user);
   scanner.EndJob();
-  SHEAF_TRY(written);
-  meter.EndLine();
+  user.on_progress = nullptr;  // That ends its line.
+  SHEAF_TRY(exported.status());
   if (flags.json) {
-    PrintJson(Json::Object({{"version", manifest.number}, {"in_doubt", in_doubt}, {"rows", total}}));
+    Json json =
+        Json::Object({{"version", manifest.number}, {"in_doubt", in_doubt}, {"rows", exported->rows}});
+    if (flags.since) json.Set("since", flags.since).Set("deletes", exported->deletes);
+    PrintJson(json);
   } else {
-    std::cout << "Exported version " << manifest.number << ", " << total << " rows, to " << flags.out << "\n";
+    std::cout << "Exported version " << manifest.number << ", " << exported->rows << " rows"
+              << (flags.since ? Cat(" and ", exported->deletes, " deletes since version ", *flags.since) : "")
+              << ", to " << flags.out << "\n";
   }
   return {};
 }
@@ -83,6 +97,8 @@ void AddExportCommand(Command& parent) {
   AddModelCommand(parent, "export", "Write a served version as a folder that publish takes", flags)
       .Required("OUT", &flags.out, "A new or empty folder")
       .Option("--version", &flags.version, "A retained version; by default the newest")
+      .Option("--since", &flags.since,
+              "Write only what differs from this retained version, for publish --delta")
       .OnRun([&flags] { return RunExport(flags); });
 }
 

@@ -11,6 +11,7 @@
 #include "cli/commands/recover.h"
 #include "cli/commands/survey.h"
 #include "cli/json.h"
+#include "cli/row_text.h"
 #include "cli/text_table.h"
 #include "config/cluster_config.h"
 #include "protocol/control_client.h"
@@ -70,6 +71,15 @@ Json DraftJson(const DraftStatus& draft) {
 // Only a controller knows how and when a version was made.
 bool HasHistory(const VersionStatus& version) { return version.content != 0; }
 
+Json ChecksumsJson(const VersionStatus& version) {
+  Json checksums = Json::Object();
+  for (size_t i = 0; i < std::min(version.tables.size(), version.manifest.tables.size()); ++i) {
+    const uint64_t checksum = version.tables[i].digest.checksum;
+    checksums.Set(version.manifest.tables[i].name, Hex(std::as_bytes(std::span(&checksum, 1))));
+  }
+  return checksums;
+}
+
 Json VersionJson(const VersionStatus& version) {
   const Manifest& manifest = version.manifest;
   Json tables = Json::Object();
@@ -96,7 +106,8 @@ Json VersionJson(const VersionStatus& version) {
         .Set("published", UtcText(version.published_unix_s))
         .Set("fewest_copies", version.fewest_copies)
         .Set("parked_copies", version.parked_copies)
-        .Set("retiring", version.retiring);
+        .Set("retiring", version.retiring)
+        .Set("checksums", ChecksumsJson(version));
   }
   return json.Set("tables", tables);
 }

@@ -1,0 +1,115 @@
+#include "writer/export.h"
+
+#include <algorithm>
+
+#include "input/folder_writer.h"
+#include "writer/fetch_rows.h"
+#include "writer/table_changes.h"
+
+namespace sheaf {
+namespace {
+
+// Counts the rows that are scanned.
+class Scans {
+ public:
+  Scans(std::initializer_list<ScannedVersion> versions, const PublisherOptions& user) : user_(user) {
+    for (const ScannedVersion& version : versions) {
+      for (const TableEntry& table : version.manifest.tables) progress_.total += table.rows;
+    }
+  }
+
+  Status Scan(ScannedVersion version, const std::string& table, TableScanner::Content content,
+              const TableScanner::Visitor& visit) {
+    return version.scanner.Scan(table, content, [&](const RecordBatch& batch) {
+      progress_.done += batch.upserts();
+      if (user_.on_progress) user_.on_progress(progress_);
+      return visit(batch);
+    });
+  }
+
+  uint64_t total() const { return progress_.total; }
+
+ private:
+  const PublisherOptions& user_;
+  Progress progress_;
+};
+
+Status CheckHasTablesOf(const Manifest& one, const Manifest& other) {
+  for (const TableEntry& table : other.tables) {
+    const std::optional<uint32_t> position = one.FindTable(table.name);
+    if (position && one.tables[*position].shape == table.shape) continue;
+    return Error(Code::kInvalidArgument, "version ", other.number, " has a table ", table.name, " of ",
+                 ShapeText(table.shape), ", and version ", one.number,
+                 " has not. No delta can say that, so export the version whole");
+  }
+  return {};
+}
+
+Status CopyChangedRows(Reader& snapshot, const TableEntry& table, TableChanges& changes,
+                       const std::function<bool()>& interrupted, const RowSink& sink) {
+  const size_t row_bytes = table.shape.row_bytes();
+  FetchedRows fetched;
+  Digest digest;
+  SHEAF_TRY(changes.written_ids.Take(0, [&](std::span<const uint64_t> ids) -> Status {
+    while (!ids.empty()) {
+      const std::span<const uint64_t> some = ids.first(std::min(ids.size(), MostRowsToFetch(table.shape)));
+      ids = ids.subspan(some.size());
+      SHEAF_TRY(FetchRows(snapshot, table.name, table.shape, some, interrupted, fetched));
+      for (size_t i = 0; i < some.size(); ++i) digest.Add(some[i], &fetched.rows[i * row_bytes], row_bytes);
+      SHEAF_TRY(sink(std::as_bytes(some), fetched.rows));
+    }
+    return {};
+  }));
+  if (digest == changes.written) return {};
+  return Error(Code::kCorrupt, "the changed rows of table ", table.name, " do not match their checksums");
+}
+
+}  // namespace
+
+Result<Exported> ExportVersion(const std::filesystem::path& folder, ScannedVersion version,
+                               const PublisherOptions& user) {
+  Scans scans({version}, user);
+  SHEAF_TRY(
+      WriteVersionFolder(folder, version.manifest, [&](const TableEntry& table, const TableSink& write) {
+        const auto fill = [&](const RowSink& sink) {
+          return scans.Scan(version, table.name, TableScanner::Content::kRows,
+                            [&](const RecordBatch& batch) { return sink(batch.ids, batch.rows); });
+        };
+        return write({.rows = table.rows, .fill = fill});
+      }));
+  return Exported{.rows = scans.total()};
+}
+
+Result<Exported> ExportChanges(const std::filesystem::path& folder, ScannedVersion base,
+                               ScannedVersion version, Reader& snapshot, const PublisherOptions& user) {
+  SHEAF_TRY(CheckHasTablesOf(base.manifest, version.manifest));
+  SHEAF_TRY(CheckHasTablesOf(version.manifest, base.manifest));
+  Scans scans({base, version}, user);
+  Exported exported;
+  const auto offer = [&](const TableEntry& table, const TableSink& write) -> Status {
+    const auto checksums_in = [&](ScannedVersion side) -> ChecksumScan {
+      return [&, side](const auto& visit) {
+        return scans.Scan(side, table.name, TableScanner::Content::kChecksums, visit);
+      };
+    };
+    const uint64_t old_rows = base.manifest.tables[base.manifest.FindTable(table.name).value_or(0)].rows;
+    SHEAF_ASSIGN(TableChanges changes,
+                 FindChanges(checksums_in(base), checksums_in(version), std::max(old_rows, table.rows)));
+    exported.rows += changes.written.rows;
+    exported.deletes += changes.removed;
+    // Even a delta of nothing needs one table.
+    const bool is_needed = exported.rows + exported.deletes == 0 && &table == &version.manifest.tables.back();
+    if (changes.written.rows + changes.removed == 0 && !is_needed) return {};
+    return write({.rows = changes.written.rows,
+                  .fill =
+                      [&](const RowSink& sink) {
+                        return CopyChangedRows(snapshot, table, changes, user.interrupted, sink);
+                      },
+                  .deletes = changes.removed,
+                  .fill_deletes = [&](const IdSink& sink) { return changes.removed_ids.Take(0, sink); }});
+  };
+  SHEAF_TRY(WriteVersionFolder(folder, version.manifest, offer));
+  return exported;
+}
+
+}  // namespace sheaf
