@@ -8,9 +8,10 @@ namespace sheaf {
 
 Result<ShardCall> ShardCall::Parse(ByteSpan payload) {
   const auto malformed = [] { return Error(Code::kInvalidArgument, "malformed shard call"); };
-  if (payload.size() < sizeof(ShardCallHeader)) return malformed();
-  const auto header = Load<ShardCallHeader>(payload.data());
-  if (header.header_bytes < sizeof header || header.header_bytes % sizeof(uint64_t) != 0) return malformed();
+  if (payload.size() < ShardCallHeader::kFewestBytes) return malformed();
+  const auto header = ShardCallHeader::Peek(payload);
+  if (header.header_bytes < ShardCallHeader::kFewestBytes || header.header_bytes % sizeof(uint64_t) != 0)
+    return malformed();
   if ((header.flags &
        ~(ShardCallHeader::kIfCurrent | ShardCallHeader::kAllowPartial | ShardCallHeader::kChecksums)) != 0) {
     return Error(Code::kInvalidArgument, "the call needs a later release than this server's");
@@ -46,13 +47,21 @@ ShardReplyHeader ShardReplyHeader::For(const ShardCallHeader& call, uint64_t new
           .newest_version = newest_version};
 }
 
+Bytes ShardReplyHeader::LateReply(const ShardCallHeader& call, Duration waited, const Advice& advice) {
+  ShardReplyHeader reply = For(call, 0);
+  reply.flags = kLate;
+  reply.waited_us = static_cast<uint32_t>(waited / 1us);
+  reply.advice = advice;
+  return Bytes::Copy(std::as_bytes(std::span(&reply, 1)));
+}
+
 Result<ShardReplyHeader> ShardReplyHeader::Parse(ByteSpan payload, const ShardCallHeader& call) {
   const auto mismatch = [] { return Error(Code::kCorrupt, "the reply does not match the call"); };
   if (payload.size() < sizeof(ShardReplyHeader)) return mismatch();
   const auto header = Load<ShardReplyHeader>(payload.data());
   const bool may_be_superseded =
       (call.flags & ShardCallHeader::kIfCurrent) != 0 && header.newest_version > call.number;
-  const int allowed = (may_be_superseded ? kSuperseded : 0) |
+  const int allowed = (may_be_superseded ? kSuperseded : 0) | (call.share_sent != 0 ? kLate : 0) |
                       ((call.flags & ShardCallHeader::kAllowPartial) != 0 ? kPartial : 0);
   if (header.header_bytes < sizeof header || header.header_bytes > payload.size() ||
       (header.flags & ~allowed) != 0 || header.model != call.model || header.version != call.version ||

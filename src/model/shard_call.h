@@ -15,10 +15,12 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <span>
 
 #include "base/bytes.h"
+#include "base/clock.h"
 #include "model/identity.h"
 #include "sheaf/lookup.h"
 #include "sheaf/status.h"
@@ -31,6 +33,12 @@ inline constexpr size_t kMaxCallRowBytes = size_t{4} << 20;
 
 // For a router: the IDs are of any shards.
 inline constexpr uint32_t kAnyShard = ~uint32_t{0};
+
+// A share of lookups travels in 65,535ths. An earlier release leaves it 0, which means all.
+constexpr uint16_t EncodeShare(double share) {
+  return static_cast<uint16_t>(std::clamp<double>(share * UINT16_MAX, 1, UINT16_MAX));
+}
+constexpr double DecodeShare(uint16_t share) { return share == 0 ? 1 : share / double{UINT16_MAX}; }
 
 struct ShardCallHeader {
   // If a newer version must be read by now, say so instead of answering.
@@ -54,11 +62,31 @@ struct ShardCallHeader {
   uint32_t remaining_us = 0;  // of the deadline; 0 for none
   uint32_t patience_us = 0;   // how long the caller would gladly wait, if that lets a server merge work
   uint32_t for_cache = 0;     // 1 if no lookup waits for the rows
+  // Level 4's header ends here.
+  static constexpr size_t kFewestBytes = 56;
+  // Of such lookups, by the client at the time (see Advice). Unless it is 0, the reply may be kLate.
+  uint16_t share_sent = 0;
+  std::array<uint16_t, 3> unused{};
 
+  // Of a payload that has not been checked. What that lacks is left as above.
+  static ShardCallHeader Peek(ByteSpan payload);
+
+  bool IsLateAfter(Duration waited) const {
+    return remaining_us != 0 && waited > std::chrono::microseconds(remaining_us);
+  }
   // A call for the checksums of no rows only asks which version is current.
   bool is_a_read() const { return for_cache == 0 && (id_count > 0 || (flags & kChecksums) == 0); }
 };
-static_assert(sizeof(ShardCallHeader) == 56);
+static_assert(sizeof(ShardCallHeader) == 64 &&
+              offsetof(ShardCallHeader, share_sent) == ShardCallHeader::kFewestBytes);
+
+inline ShardCallHeader ShardCallHeader::Peek(ByteSpan payload) {
+  ShardCallHeader header;
+  if (payload.size() < kFewestBytes) return header;
+  std::memcpy(static_cast<void*>(&header), payload.data(), kFewestBytes);
+  if (header.header_bytes < sizeof header || payload.size() < sizeof header) return header;
+  return Load<ShardCallHeader>(payload.data());
+}
 
 struct CallSection {
   uint32_t table = 0;  // its position in the manifest, where tables are sorted by name
@@ -82,6 +110,13 @@ struct ReplyDelays {
   RouterDelays router;
 };
 
+// What a serving thread asks of clients, from its Governor. An earlier release leaves it zero.
+struct Advice {
+  uint16_t share = 0;           // of their lookups that they should send
+  uint16_t share_up_to_ms = 0;  // lookups with more time than this are all welcome
+  uint32_t queue_us = 0;        // how long calls have lately waited there
+};
+
 // Whether a server under lease confirmed the version of a reply.
 enum class Confirmation : uint32_t {
   kByHealth = 0,  // from a shard node
@@ -95,6 +130,9 @@ struct ShardReplyHeader {
   static constexpr uint16_t kSuperseded = 1;
   // Some rows are marked unavailable.
   static constexpr uint16_t kPartial = 2;
+  // The deadline passed before the server read the call. No rows follow, and it has no news. It stands for
+  // kDeadlineExceeded, which could carry no advice.
+  static constexpr uint16_t kLate = 4;
 
   uint16_t header_bytes = sizeof(ShardReplyHeader);
   uint16_t flags = 0;
@@ -109,7 +147,7 @@ struct ShardReplyHeader {
   RouterDelays router;
   Confirmation confirmation = Confirmation::kByHealth;
   uint32_t grace_ms = 0;  // roughly until readers switch to `newest_version`; its view says exactly
-  std::array<uint32_t, 2> unused{};
+  Advice advice;          // not with kSuperseded
 
   ReplyDelays delays() const { return {waited_us, router}; }
   // `health` is that of the reply's frame.
@@ -120,6 +158,8 @@ struct ShardReplyHeader {
 
   // One that repeats what the call asked.
   static ShardReplyHeader For(const ShardCallHeader& call, uint64_t newest_version);
+  // For a call that has a `share_sent`.
+  static Bytes LateReply(const ShardCallHeader& call, Duration waited, const Advice& advice);
   // Checks that the payload begins with such a header. The rows start at its `header_bytes`.
   static Result<ShardReplyHeader> Parse(ByteSpan payload, const ShardCallHeader& call);
 };
@@ -143,14 +183,12 @@ struct ShardCall {
 
 // Of a payload that has not been parsed. None if it is too short to say.
 inline std::chrono::microseconds PatienceOf(ByteSpan call) {
-  return std::chrono::microseconds(
-      call.size() < sizeof(ShardCallHeader) ? 0 : Load<ShardCallHeader>(call.data()).patience_us);
+  return std::chrono::microseconds(ShardCallHeader::Peek(call).patience_us);
 }
 
 // Likewise.
 inline size_t IdsIn(ByteSpan call) {
-  if (call.size() < sizeof(ShardCallHeader)) return 0;
-  return std::min<size_t>(Load<ShardCallHeader>(call.data()).id_count, call.size() / sizeof(uint64_t));
+  return std::min<size_t>(ShardCallHeader::Peek(call).id_count, call.size() / sizeof(uint64_t));
 }
 
 inline uint64_t RowChecksum(ByteSpan row, const Uid& version) { return Checksum(row, version.low); }

@@ -50,6 +50,11 @@ class Responder {
 
   void Send(const Payload& payload) const { exchange_->Send(payload); }
   void Fail(const Status& error) const { exchange_->Fail(error); }
+  // Sends `payload`, and counts the read call as refused.
+  void Refuse(const Status& why, const Payload& payload) const {
+    exchange_->meter().NoteRefusal(why);
+    Send(payload);
+  }
   // One or the other.
   void Finish(Result<Bytes> reply) const { reply.ok() ? Send(*std::move(reply)) : Fail(reply.status()); }
   template <class Message>
@@ -74,7 +79,8 @@ class Responder {
   uint64_t connection_id() const { return reinterpret_cast<uintptr_t>(&exchange_->meter()); }
   // "name@host", for the record. Any thread.
   std::string Who() const { return exchange_->Who(); }
-  // Since the request reached this machine, which may be long before it was read.
+  // When the request reached this machine, which may be long before it was read; and the time since.
+  Time arrived() const { return exchange_->arrived; }
   std::chrono::microseconds waited() const;
   // Null for a read call that came in datagrams.
   const Connection* connection() const { return exchange_->connection(); }

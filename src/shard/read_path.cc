@@ -23,10 +23,10 @@ Result<size_t> RowBytesOf(const ShardCall& call, const Copy& copy) {
 
 }  // namespace
 
-Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, bool crowded, const ModelScope& scope,
+Result<Bytes> ReadPath::Answer(ByteSpan call, Duration waited, ThreadLoad load, const ModelScope& scope,
                                uint64_t connection) const {
   if (call.empty()) return Bytes();
-  Result<Bytes> reply = Gather(call, waited, crowded, scope, connection);
+  Result<Bytes> reply = Gather(call, waited, load, scope, connection);
   (reply.ok() ? metrics_.calls : metrics_.refused_calls).Add();
   return reply;
 }
@@ -44,11 +44,11 @@ std::vector<CopyKey> ReadPath::TakeDamaged() {
   return keys;
 }
 
-Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded, const ModelScope& scope,
+Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, ThreadLoad load, const ModelScope& scope,
                                uint64_t connection) const {
   SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
   const ShardCallHeader& asked = call.header;
-  if (asked.remaining_us != 0 && waited > std::chrono::microseconds(asked.remaining_us))
+  if (asked.IsLateAfter(waited))
     return Error(Code::kDeadlineExceeded, "the deadline passed before the node read the call");
   ModelIndex::News news{.required = news_.required()};
   news.newest = news_.newest();  // read second, so that it is no lower
@@ -66,10 +66,11 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, bool crowded, 
   SHEAF_ASSIGN(const size_t row_bytes, RowBytesOf(call, *copy));
 
   Buffer reply(ShardReplyBytes(row_bytes, asked.id_count));
-  *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news.newest);
-  reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
-  reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
-  reply.as<ShardReplyHeader>()->grace_ms = news_.grace_ms();
+  ShardReplyHeader& header = *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(asked, news.newest);
+  header.waited_us = static_cast<uint32_t>(waited / 1us);
+  header.crowded = load.crowded ? 1 : 0;
+  header.advice = load.advice;
+  header.grace_ms = news_.grace_ms();
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + row_bytes);
   if (!copy->Gather(call.sections, call.ids, reply.data() + sizeof(ShardReplyHeader), statuses)) {
     return NoteDamaged(copy->key());

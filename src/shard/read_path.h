@@ -17,6 +17,12 @@
 
 namespace sheaf {
 
+// What a reply says of the thread that made it.
+struct ThreadLoad {
+  bool crowded = false;
+  Advice advice;
+};
+
 // Any thread may call. It takes no lock and asks no catalog: a copy's key names immutable content, so
 // whatever the store holds under the key is the right answer, whether or not this node has heard that it was
 // published. Only a caller whose rights leave out some models must wait until the node knows whose it is.
@@ -28,7 +34,7 @@ class ReadPath {
   // The reply, from exactly the named version and shard, or kVersionUnavailable. A malformed or oversized
   // call is refused too, and so is one that has `waited` past its deadline. An empty call is a probe, and
   // gets an empty reply. One that meets damaged memory gets kCorrupt. `call` must be 8-byte aligned.
-  Result<Bytes> Answer(ByteSpan call, Duration waited = {}, bool crowded = false,
+  Result<Bytes> Answer(ByteSpan call, Duration waited = {}, ThreadLoad load = {},
                        const ModelScope& scope = {}, uint64_t connection = 0) const;
 
   // While the store is null, as it is at first, everything is refused. It must outlive all calls to Answer.
@@ -49,7 +55,7 @@ class ReadPath {
   ClientCount& clients() const { return clients_; }
 
  private:
-  Result<Bytes> Gather(ByteSpan payload, Duration waited, bool crowded, const ModelScope& scope,
+  Result<Bytes> Gather(ByteSpan payload, Duration waited, ThreadLoad load, const ModelScope& scope,
                        uint64_t connection) const;
 
   std::atomic<const ShardStore*> store_ = nullptr;

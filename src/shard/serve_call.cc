@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "model/governor.h"
 #include "model/load_meter.h"
 #include "model/shard_call.h"
 #include "shard/large_calls.h"
@@ -16,6 +17,7 @@ struct Call {
 };
 
 thread_local LoadMeter meter;
+thread_local Governor governor;
 thread_local LargeCalls<Call> large_calls;
 
 Duration ThreadCpuTime() {
@@ -26,9 +28,15 @@ Duration ThreadCpuTime() {
 
 void Serve(const Call& call) {
   const Responder& responder = call.responder;
-  const bool crowded = meter.IsCrowded(EventLoop::Current()->turn_began(), ThreadCpuTime);
-  Result<Bytes> reply = call.reads->Answer(call.payload, responder.waited(), crowded, responder.models(),
-                                           responder.connection_id());
+  const auto header = ShardCallHeader::Peek(call.payload);
+  const Time now = Now();
+  const Duration waited = now - responder.arrived();
+  if (header.id_count > 0 && header.is_a_read()) governor.OnCall(now, waited, header);
+  const ThreadLoad load{.crowded = meter.IsCrowded(now, ThreadCpuTime), .advice = governor.advice()};
+  Result<Bytes> reply =
+      call.reads->Answer(call.payload, waited, load, responder.models(), responder.connection_id());
+  if (reply.status().code() == Code::kDeadlineExceeded && header.share_sent != 0)
+    return responder.Refuse(reply.status(), ShardReplyHeader::LateReply(header, waited, load.advice));
   responder.Finish(std::move(reply));
 }
 

@@ -927,7 +927,7 @@ TEST_F(NodeDiskTest, TheLastReplicaAnswersEveryReaderThoughItsCatalogIsDamaged) 
   EXPECT_EQ(Read(0, version, {1, 10}), "101 missing");
   const auto read_with = [&](const std::string& model) {
     return ShowReply(
-        nodes_[0]->agent().read_path().Answer(CallFor(version, {1}), {}, false, ModelScope({model})));
+        nodes_[0]->agent().read_path().Answer(CallFor(version, {1}), {}, {}, ModelScope({model})));
   };
   EXPECT_EQ(read_with(kDefaultModelName), "101");
   EXPECT_EQ(read_with("other"), "permission_denied");
