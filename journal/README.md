@@ -193,6 +193,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [publisher-priority](publisher-priority.md) | 2027-01-05 | The command runs at nice 10. | `src/cli` | Stands |
 | [a-good-guest](a-good-guest.md) | 2027-01-07 | The library survives `fork()`, `exit()` and a full heap. | `src/client`, `src/base/fork_gate.h` | Stands |
 | [torch-operator](torch-operator.md) | 2027-01-08 | The operator uses PyTorch's C interface, and each lookup depends on a write. | `src/pytorch` | Stands |
+| [a-ranker-that-degrades](a-ranker-that-degrades.md) | 2027-01-10 | The operator connects in the background, gives partial answers, and reads options of the calling thread. | `src/pytorch` | Stands |
+| [never-looking-up-twice](never-looking-up-twice.md) | 2027-01-10 | A backward pass gets its forward pass's answers, or fails. | `src/pytorch/tape.h` | Stands |
 | [python-results](python-results.md) | 2027-01-05 | The client's threads never take the GIL. | `python` | Stands, but replies [are copied](one-read-call.md) |
 | [java-and-go](java-and-go.md) | 2027-01-08 | The library's threads enter neither runtime, and a Go lookup waits in C only while few do. | `java`, `go` | Stands |
 | [one-gate-for-every-call](one-gate-for-every-call.md) | 2027-01-09 | Descriptions, futures and tasks pass the version gate when the program gets them, and carry the mark of doubt or fail. | `src/client`, `src/capi`, `java`, `go` | Stands |

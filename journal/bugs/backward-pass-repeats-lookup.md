@@ -1,4 +1,4 @@
-# A backward pass that recomputes can read another version (open)
+# A backward pass that recomputes can read another version
 
 **Found by** a model tester. With `activation_memory_budget=0`, a publish between the two passes gave a gradient from other rows than the loss had. `torch.utils.checkpoint` does the same. Release `cb1553f8` has it too.
 
@@ -11,4 +11,6 @@
 
 We found that budgets of 0.05 and 0.5 can fail to compile, since the partitioner cannot size [our assertion](aot-model-ignores-failed-lookup.md). That fix brought it: release `cb1553f8` repeats the lookup instead.
 
-**Test.** `test_a_backward_pass_that_recomputes_has_its_forward_passes_rows` and the one after it are expected to fail.
+**Fix.** [The forward pass's answers are kept](../never-looking-up-twice.md).
+
+**Test.** `tests/interfaces/test_torch_training.py`.

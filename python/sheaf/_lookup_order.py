@@ -10,6 +10,8 @@ import torch
 from torch.fx import GraphModule, Node
 from torch.fx.experimental import proxy_tensor
 
+from sheaf._torch_library import LOOKUPS
+
 # What says where in the model a node is from.
 _ORIGINS = ("nn_module_stack", "stack_trace", "torch_fn", "partitioner_tag")
 # The types that `where` lacks.
@@ -18,7 +20,8 @@ _SIGNED = {torch.uint16: torch.int16, torch.uint32: torch.int32, torch.uint64: t
 
 def keep_lookups_in_order() -> None:
     """Call it once, after any other change to fx's tracer."""
-    torch.library.register_torch_dispatch("sheaf::lookup", proxy_tensor.ProxyTorchDispatchMode, _trace_lookup)
+    for lookup in LOOKUPS:
+        torch.library.register_torch_dispatch(lookup, proxy_tensor.ProxyTorchDispatchMode, _trace_lookup)
     trace = proxy_tensor.PythonKeyTracer.trace
 
     @functools.wraps(trace)
@@ -52,7 +55,7 @@ def _chain_subgraphs(graph: Any, root: Any) -> None:
 
 
 def _is_lookup(node: Node) -> bool:
-    return node.target is torch.ops.sheaf.lookup.default
+    return node.target in LOOKUPS
 
 
 def _looks_up(node: Node, root: Any) -> bool:

@@ -3,7 +3,7 @@ file(CONFIGURE OUTPUT empty.c CONTENT "")
 add_library(torch_cpu SHARED EXCLUDE_FROM_ALL ${CMAKE_CURRENT_BINARY_DIR}/empty.c)
 
 # The operator, with a client of its own.
-add_library(sheaf_torch SHARED EXCLUDE_FROM_ALL clients.cc operator.cc stack.cc)
+add_library(sheaf_torch SHARED EXCLUDE_FROM_ALL clients.cc exports.cc operator.cc options.cc stack.cc tape.cc)
 target_link_libraries(sheaf_torch PRIVATE sheaf_guest sheaf_capi $<TARGET_FILE:torch_cpu>)
 add_dependencies(sheaf_torch torch_cpu)
 target_link_options(sheaf_torch PRIVATE LINKER:--no-as-needed,-z,now

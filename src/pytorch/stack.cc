@@ -56,6 +56,11 @@ std::vector<int64_t> TakeIntegers(uint64_t word) {
   return integers;
 }
 
+std::optional<std::vector<int64_t>> TakeOptionalIntegers(uint64_t word) {
+  const std::unique_ptr<uint64_t> present(std::bit_cast<uint64_t*>(word));
+  return present ? std::optional(TakeIntegers(*present)) : std::nullopt;
+}
+
 uint64_t Give(std::vector<TensorPtr> tensors) {
   StableListOpaque* list = nullptr;
   Must(torch_new_list_reserve_size(tensors.size(), &list));

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <memory>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -31,6 +32,7 @@ TensorPtr TakeTensor(uint64_t word);
 TensorPtr TakeOptionalTensor(uint64_t word);
 std::string TakeString(uint64_t word);
 std::vector<int64_t> TakeIntegers(uint64_t word);
+std::optional<std::vector<int64_t>> TakeOptionalIntegers(uint64_t word);
 uint64_t Give(std::vector<TensorPtr> tensors);
 
 // Copies of a vector of int64 or int32, and of one of float32. `name` is for errors.

@@ -17,7 +17,6 @@ from torch import Tensor
 from torch._inductor.constant_folding import constant_fold
 from torch.fx.experimental.proxy_tensor import make_fx
 from torch.nn.functional import embedding_bag
-from torch.utils.checkpoint import checkpoint
 from torch.utils.cpp_extension import include_paths, library_paths
 
 import sheaf
@@ -232,49 +231,6 @@ def test_a_branch_may_have_empty_or_unsigned_tensors(
     expected = look(ids)
     compiled = torch.compile(score, fullgraph=True, dynamic=True, backend="aot_eager")
     assert_same(compiled(ids, torch.tensor(True)), (expected,) * 3)
-
-
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="PyTorch takes a lookup for a pure function")
-@pytest.mark.parametrize("compiled", [False, True])
-def test_a_backward_pass_that_recomputes_has_its_forward_passes_rows(
-    cluster: Cluster, table: str, sparse: Embeddings, compiled: bool
-) -> None:
-    def loss(weight: Tensor) -> Tensor:
-        return (sparse(*BATCH).embeddings["clicked"] * weight).sum()
-
-    torch.compiler.reset()
-    rows, _ = publish(cluster, table)
-    sparse(*BATCH)
-    weight = torch.ones(DIM, requires_grad=True)
-    with torch._functorch.config.patch(activation_memory_budget=0):
-        if compiled:
-            found = torch.compile(loss, fullgraph=True, backend="aot_eager_decomp_partition")(weight)
-        else:
-            found = checkpoint(loss, weight, use_reentrant=False)
-    publish(cluster, table)
-    found.backward()
-    must_hold(torch.allclose(weight.grad, rows[1] + rows[2]), "a gradient from another version's rows")
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=torch._dynamo.exc.BackendCompilerFailed,
-    reason="the partitioner cannot size an assertion",
-)
-def test_a_model_can_be_trained_within_a_memory_budget(cluster: Cluster, table: str) -> None:
-    sparse = Embeddings(cluster, {"clicked": (table, "sum")}, deadline_ms=DEADLINE_MS, dims={table: DIM})
-
-    def loss(weight: Tensor) -> Tensor:
-        ids = torch.ones(300, dtype=torch.int64)
-        return (sparse(ids, ids).embeddings["clicked"] * weight).sin().sum()
-
-    torch.compiler.reset()
-    publish(cluster, table)
-    weight = torch.ones(DIM, requires_grad=True)
-    with torch._functorch.config.patch(activation_memory_budget=0.05):
-        assert_same(
-            torch.compile(loss, fullgraph=True, backend="aot_eager_decomp_partition")(weight), loss(weight)
-        )
 
 
 def test_one_model_reads_every_element_type(cluster: Cluster, table: str, sparse: Embeddings) -> None:

@@ -1,0 +1,34 @@
+# A backward pass never looks up again
+
+2027-01-10. Code: `python/sheaf/_lookup_once.py`, `src/pytorch/tape.h`.
+
+**Problem.** PyTorch saves memory by running part of a model again in the backward pass. A lookup in that part [got a later version's rows](bugs/backward-pass-repeats-lookup.md),
+so the gradient was not the loss's. It happens in three unrelated ways: the two kinds of `torch.utils.checkpoint` call the Python again, and the compiler's partitioner copies the lookup into the backward graph.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tag the lookup `MUST_SAVE` | [Built earlier](../experiments/backward-lookups/must_save.py). It mends only a compiled checkpoint: a budget of 0 returns before tags are read. |
+| In a backward pass, fail if the version has changed | Not built. A step would fail at each cut-over, which is every step beside an online trainer. And "changed since when" needs the forward pass's identity anyway. |
+| Find the forward pass by a hash of its IDs | Not built. Two open passes with the same IDs, as in gradient accumulation, cannot be told apart, nor can an ended one be forgotten. |
+| Find it by autograd's sequence numbers | Not built. They are per thread, and the node that triggers a recomputation can lie before or after the lookup. |
+| Look up again at the forward pass's version | Not built. That version can retire, the lookup can miss its deadline, and with `allow_partial` the same version gives other zeros. |
+| **Keep the answer** | Chosen. It cannot fail, and the backward pass makes no call. It costs the answer's memory, as the old advice to look up outside the region did. |
+
+## How
+
+- **Eager checkpoints.** Each region gets a *tape*. Its first run records each answer, or failure, and later runs replay them in order, after comparing a checksum of the request.
+  The tape is in the operator and not in the module, so a scripted, exported or compiled model inside a checkpoint is covered too. It holds the client's own buffers, with no copy, and each run makes new tensors.
+- **Compiled graphs.** Both partitioners end in one function, which drops saved values that the backward graph does not use. It is now offered every lookup's results, so that graph has no lookup.
+- **Anything else fails.** Other libraries write their own checkpoints, and a later PyTorch may move these private hooks. So the operator refuses any lookup inside a backward pass that names no version.
+  That fails at the first step, not at some later cut-over. The stable C interface cannot tell, so it is one weak C++ symbol, which a test holds.
+
+A budget of 0.05 or 0.5 also failed to compile, because the partitioner cannot size our assertion. It now counts as 0 bytes.
+
+## Evidence
+
+`test_torch_training.py` has 20 ways to recompute. Each has two forward passes open at different versions, and a third version is published before their backward passes.
+All 20 now give the right gradient, with no lookup in the backward pass. Release 0.2.0 ran the 18 that need no Inductor: 15 gave a wrong gradient, two failed to compile, and one passed, at a budget of 0.5.
+
+Only PyTorch 2.10 on the CPU was run.

@@ -1,0 +1,37 @@
+// Keeps the answers of a region of a model that PyTorch will run again for its backward pass. Another lookup
+// could get another version's rows, and so a gradient of something other than the loss
+// (journal/never-looking-up-twice.md).
+#pragma once
+
+#include <cstdint>
+#include <exception>
+#include <functional>
+#include <memory>
+#include <vector>
+
+namespace sheaf::pytorch {
+
+struct Fetched;
+
+// What a region's first run was answered, in order. Later runs only read it, so they may be on any threads.
+struct Tape {
+  struct Entry {
+    uint64_t request = 0;
+    std::shared_ptr<const Fetched> answer;
+    std::exception_ptr failure;  // in place of an answer, since the region may catch it
+  };
+  std::vector<Entry> entries;
+};
+
+// The calling thread begins and ends a run of a region. Regions may nest, and one that threw may end late.
+void BeginRun(std::shared_ptr<Tape> tape, bool is_first);
+void EndRun(const Tape& tape);
+
+// What `fetch` gives or throws, or, in a later run, what it did in the first. `request` gives a checksum of
+// what is asked, which must be the same in each run.
+std::shared_ptr<const Fetched> FetchOnce(const std::function<uint64_t()>& request,
+                                         const std::function<std::shared_ptr<const Fetched>()>& fetch);
+
+bool IsInBackwardPass();
+
+}  // namespace sheaf::pytorch
