@@ -6,6 +6,7 @@
 #include <mutex>
 #include <new>
 
+#include "base/cpu.h"
 #include "base/memory_ledger.h"
 #include "base/per_thread.h"
 #include "base/sanitizers.h"
@@ -99,6 +100,7 @@ class Bytes::Pool {
     Block*& head = free_[std::countr_zero(capacity)];
     if (head == nullptr) return nullptr;
     bytes_ -= capacity;
+    Prefetch<Cache::kFirst>(head->next_free);  // a ranker takes one for each reply, and they are cold
     return std::exchange(head, head->next_free);
   }
 

@@ -5,7 +5,6 @@
 #include <span>
 
 #include "base/bytes.h"
-#include "base/cpu.h"
 
 struct IMB_MGR;
 struct evp_cipher_ctx_st;
@@ -45,9 +44,6 @@ class Aead {
   // `sealed` ends with its tag. If it is authentic, its text is then at `to`, which is its start or apart
   // from it. Otherwise nothing of the text is left there.
   [[nodiscard]] bool Open(const Nonce& nonce, ByteSpan associated, ByteSpan sealed, std::byte* to);
-
-  // A quiet connection's key is cold. Call this some time before the others.
-  [[gnu::always_inline]] void Prefetch() const { PrefetchBytes(this, sizeof *this); }
 
  private:
   alignas(kCacheLineBytes) std::array<std::byte, 1024> expanded_;  // by intel-ipsec-mb

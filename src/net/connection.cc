@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 
+#include "base/cpu.h"
 #include "base/status.h"
 #include "net/dialler.h"
 #include "net/keyring.h"
@@ -100,6 +101,9 @@ void Connection::SendLastWord(std::string_view why, Code code) {
 // Receiving
 
 void Connection::Serve(uint32_t events) {
+  PrefetchBytes(this, sizeof *this);
+  if (records_) records_->PrefetchForOpening();
+  if (records_ && accepted_) records_->PrefetchForSealing();
   if ((events & EPOLLOUT) != 0) {
     const std::lock_guard lock(mutex_);
     Flush();
@@ -129,7 +133,6 @@ Status Connection::Receive() try {
     reader_.Received(size);
     return {};
   }
-  records_->PrefetchForOpening();
   if (IsReviewDue(loop_->turn_began())) SHEAF_TRY(ReviewCertificates());
   const Result<size_t> size = ReceiveInto(records_->Space(open_ ? kTlsReadBytes : kHandshakeReadBytes));
   records_->Received(size.ok() ? *size : 0);
@@ -141,9 +144,13 @@ Status Connection::Receive() try {
 Result<size_t> Connection::ReceiveInto(std::span<std::byte> space) {
   iovec vector{.iov_base = space.data(), .iov_len = space.size()};
   alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
-  msghdr message{
-      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-  const ssize_t size = recvmsg(socket_.get(), &message, 0);
+  msghdr message{.msg_iov = &vector,
+                 .msg_iovlen = 1,
+                 .msg_control = control.data(),
+                 .msg_controllen = accepted_ ? control.size() : 0};
+  // Where there is no time stamp to get, the plainer call touches less of the kernel's cold code.
+  const ssize_t size =
+      accepted_ ? recvmsg(socket_.get(), &message, 0) : recv(socket_.get(), space.data(), space.size(), 0);
   if (size > 0) {
     has_received_ = true;
     // The kernel dates data by the wall clock, which may have jumped since.
@@ -320,11 +327,13 @@ void Connection::UpdateEvents() {
 
 void Connection::Send(uint16_t type, uint64_t call, const Payload& payload, Code code, bool was_cut_off,
                       Reason reason) {
+  if (!accepted_) PrefetchBytes(this, sizeof *this);  // a reply finds it warm
   const Health word = was_cut_off ? Health::kCutOff : health();
   const FrameHeader header = MakeFrameHeader(type, call, code, payload, word, reason);
   const std::lock_guard lock(mutex_);
   if (closed_) return;
   if (open_) {
+    if (records_ && !accepted_) records_->PrefetchForSealing();
     // Only what arrives brings a review about.
     if (records_ && IsReviewDue(Now()) && !JudgeCertificates(*security_.keys()).ok()) return Abort();
     if (AnnounceChange()) Transmit(header, payload.bytes);
@@ -435,7 +444,9 @@ size_t Connection::Write(std::span<const ByteSpan> pieces) {
     vector[i] = {.iov_base = const_cast<std::byte*>(pieces[i].data()), .iov_len = pieces[i].size()};
   }
   const msghdr message{.msg_iov = vector.data(), .msg_iovlen = pieces.size()};
-  const ssize_t written = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  const ssize_t written = pieces.size() == 1
+                              ? send(socket_.get(), pieces[0].data(), pieces[0].size(), MSG_NOSIGNAL)
+                              : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   if (written >= 0) return written;
   if (errno != EAGAIN && errno != EINTR) Abort();
   return 0;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/cpu.h"
 #include "base/fork_gate.h"
 #include "net/aead.h"
 #include "sheaf/status.h"
@@ -45,7 +46,6 @@ class RecordKey {
 
   bool usable() const { return usable_; }
   uint64_t records() const { return records_; }
-  [[gnu::always_inline]] void Prefetch() const { PrefetchBytes(this, sizeof *this); }
 
  private:
   bool Derive();
@@ -93,7 +93,6 @@ class RecordLayer {
   size_t SealedSize(size_t bytes) const;
   // Both sending and receiving, after Open() has failed: the alert that tells the peer why, if one is due.
   Bytes SealAlert();
-  [[gnu::always_inline]] void PrefetchForSealing() const { sending_.Prefetch(); }
 
   // Receiving
 
@@ -107,10 +106,18 @@ class RecordLayer {
   // Opens the next record into that room, and says how much of it is then authentic data, which may be none.
   // Fails with kPermissionDenied if the peer refuses our certificate, and otherwise with kUnavailable.
   Result<size_t> Open(std::span<std::byte> room);
-  [[gnu::always_inline]] void PrefetchForOpening() const { receiving_.Prefetch(); }
+
+  // A quiet connection's state is cold, and its lines would otherwise be missed one after another.
+  [[gnu::always_inline]] void PrefetchForSealing() const { PrefetchWith(sending_); }
+  [[gnu::always_inline]] void PrefetchForOpening() const { PrefetchWith(receiving_); }
 
  private:
   enum class ContentType : uint8_t { kAlert = 21, kHandshake = 22, kData = 23 };
+
+  [[gnu::always_inline]] void PrefetchWith(const RecordKey& key) const {
+    PrefetchBytes(this, sizeof *this - (2 * sizeof key));
+    PrefetchBytes(&key, sizeof key);
+  }
 
   bool SealRecord(std::span<const ByteSpan> inner, size_t content_bytes, Buffer& output);
   bool SealMessage(ContentType type, std::span<const uint8_t> message, Buffer& output);
