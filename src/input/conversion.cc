@@ -12,8 +12,8 @@
 namespace sheaf {
 namespace {
 
-// Rows of two-byte floats are widened a block at a time, which stays in the first cache.
-constexpr size_t kBlockValues = 4096;
+// Rows are converted a block at a time, which stays in the cache between the passes over it.
+constexpr size_t kBlockValues = 16384;
 
 Status RefuseRow(std::string_view table, std::string_view place, uint64_t id, const auto&... why) {
   return Error(Code::kInvalidArgument, "table '", table, "', ID ", IdText(id), ", in ", place, ": ", why...);

@@ -6,7 +6,6 @@
 #include <cfloat>
 #include <cmath>
 #include <cstring>
-#include <vector>
 
 #include "base/bytes.h"
 #include "base/cpu.h"
@@ -17,6 +16,7 @@ namespace {
 
 // PyTorch's own width, which decides between 0 and -0 as a row's least value.
 constexpr size_t kLanes = 8;
+constexpr size_t kGroupRows = 16;
 using Floats = lanes::Vector<float, kLanes>;
 using Words = lanes::Vector<uint32_t, kLanes>;
 
@@ -121,53 +121,118 @@ struct Extent {
   return extent;
 }
 
-// A byte for each value.
-[[gnu::always_inline]] inline void Encode(const std::byte* __restrict row, size_t dim, float bias,
-                                          float factor, float top, std::byte* __restrict codes) {
+// A row's codes are its values, less the bias, times the factor.
+struct Coding {
+  std::array<float, kGroupRows> bias;
+  std::array<float, kGroupRows> factor;
+  std::array<uint32_t, kGroupRows> stored_scale;
+  std::array<uint32_t, kGroupRows> stored_bias;
+};
+
+// Of eight values, or of one. The code is in the low bits.
+template <class Values>
+[[gnu::always_inline]] inline void RoundToCodes(Values& values, float bias, float factor, float top) {
+  values = (values - bias) * factor;
+  values = values > 0 ? values : 0;
+  values = (values < top ? values : top) + kRounder;
+}
+
+struct Int8 {
+  static constexpr float kTop = 255;
+  static constexpr size_t kCodesInByte = 1;
+  using Stored = uint32_t;
+
+  // False if it overflows.
+  [[gnu::always_inline]] static bool Choose(Extent extent, size_t row, Coding& coding) {
+    constexpr float kLeastRange = 1e-8F;
+    const float range = extent.most - extent.least;
+    coding.bias[row] = extent.least;
+    coding.factor[row] = kTop / (range + kLeastRange);
+    coding.stored_scale[row] = std::bit_cast<uint32_t>(range / kTop);
+    coding.stored_bias[row] = std::bit_cast<uint32_t>(extent.least);
+    return std::bit_cast<uint32_t>(range) != kInfinity;
+  }
+
+  [[gnu::always_inline]] static void StoreCodes(const Floats& codes, std::byte* out) {
+    const auto bytes = reinterpret_cast<lanes::Vector<uint8_t, sizeof codes>>(codes);
+    Store(out, __builtin_shufflevector(bytes, bytes, 0, 4, 8, 12, 16, 20, 24, 28));
+  }
+};
+
+struct Int4 {
+  static constexpr float kTop = 15;
+  static constexpr size_t kCodesInByte = 2;
+  using Stored = uint16_t;
+
+  [[gnu::always_inline]] static bool Choose(Extent extent, size_t row, Coding& coding) {
+    constexpr uint32_t kOne = 0x3c00;
+    const uint32_t bias = ToFloat16(std::bit_cast<uint32_t>(extent.least));
+    const uint32_t scale = ToFloat16(std::bit_cast<uint32_t>((extent.most - FromFloat16(bias)) / kTop));
+    coding.stored_scale[row] = (scale & 0x7fff) == 0 ? kOne : scale;
+    coding.stored_bias[row] = bias;
+    coding.bias[row] = FromFloat16(bias);
+    coding.factor[row] = 1 / FromFloat16(coding.stored_scale[row]);
+    return std::max(bias & 0x7fff, scale & 0x7fff) < kInfinityOfFloat16;
+  }
+
+  [[gnu::always_inline]] static void StoreCodes(const Floats& codes, std::byte* out) {
+    const auto pairs = reinterpret_cast<lanes::Vector<uint64_t, kLanes / 2>>(codes);
+    const auto bytes =
+        reinterpret_cast<lanes::Vector<uint8_t, sizeof codes>>((pairs & 15) | ((pairs >> 32) << 4));
+    Store(out, __builtin_shufflevector(bytes, bytes, 0, 8, 16, 24));
+  }
+};
+
+template <class Type>
+[[gnu::always_inline]] inline void Encode(const std::byte* row, size_t dim, float bias, float factor,
+                                          std::byte* out) {
   size_t i = 0;
   for (Floats some; i + kLanes <= dim; i += kLanes) {
     std::memcpy(&some, row + (i * sizeof(float)), sizeof some);
-    some = (some - bias) * factor;
-    some = some > 0 ? some : 0;
-    some = (some < top ? some : top) + kRounder;
-    const auto bytes = reinterpret_cast<lanes::Vector<uint8_t, sizeof some>>(some);
-    Store(codes + i, __builtin_shufflevector(bytes, bytes, 0, 4, 8, 12, 16, 20, 24, 28));
+    RoundToCodes(some, bias, factor, Type::kTop);
+    Type::StoreCodes(some, out + (i / Type::kCodesInByte));
   }
   for (; i < dim; ++i) {
-    const float code = std::clamp((Load<float>(row + (i * sizeof(float))) - bias) * factor, 0.0F, top);
-    codes[i] = static_cast<std::byte>(std::bit_cast<uint32_t>(code + kRounder));
+    auto one = Load<float>(row + (i * sizeof(float)));
+    RoundToCodes(one, bias, factor, Type::kTop);
+    const auto code = static_cast<std::byte>(std::bit_cast<uint32_t>(one));
+    std::byte& place = out[i / Type::kCodesInByte];
+    place = i % Type::kCodesInByte == 0 ? code : place | (code << 4);
   }
+}
+
+// A row's scale takes a long chain of steps, so a group's are worked out side by side.
+template <class Type>
+[[gnu::always_inline]] inline bool Pack(const std::byte* values, size_t rows, size_t dim, std::byte* out) {
+  using Stored = typename Type::Stored;
+  std::array<Extent, kGroupRows> extents;
+  extents.fill({0, 0});
+  Coding coding{};
+  for (size_t count = 0; rows > 0; rows -= count) {
+    count = std::min(rows, kGroupRows);
+    for (size_t row = 0; row < count; ++row)
+      extents[row] = ExtentOf(values + (row * dim * sizeof(float)), dim);
+    uint32_t overflows = 0;
+    for (size_t row = 0; row < kGroupRows; ++row)
+      overflows |= Type::Choose(extents[row], row, coding) ? 0 : 1;
+    if (overflows != 0) return false;
+    for (size_t row = 0; row < count; ++row, values += dim * sizeof(float)) {
+      Encode<Type>(values, dim, coding.bias[row], coding.factor[row], out);
+      out += dim / Type::kCodesInByte;
+      Store(out, std::array{static_cast<Stored>(coding.stored_scale[row]),
+                            static_cast<Stored>(coding.stored_bias[row])});
+      out += 2 * sizeof(Stored);
+    }
+  }
+  return true;
 }
 
 SHEAF_VECTORISED bool PackInt8(const std::byte* values, size_t rows, size_t dim, std::byte* out) {
-  constexpr float kTop = 255;
-  constexpr float kLeastRange = 1e-8F;
-  for (; rows > 0; --rows, values += dim * sizeof(float), out += dim + (2 * sizeof(float))) {
-    const auto [least, most] = ExtentOf(values, dim);
-    const float range = most - least;
-    if (std::isinf(range)) return false;
-    Encode(values, dim, least, kTop / (range + kLeastRange), kTop, out);
-    Store(out + dim, std::array{range / kTop, least});
-  }
-  return true;
+  return Pack<Int8>(values, rows, dim, out);
 }
 
-// `codes` has room for a row's.
-SHEAF_VECTORISED bool PackInt4(const std::byte* values, size_t rows, size_t dim, std::byte* codes,
-                               std::byte* out) {
-  constexpr float kTop = 15;
-  constexpr uint32_t kOne = 0x3c00;
-  for (; rows > 0; --rows, values += dim * sizeof(float), out += (dim / 2) + (2 * sizeof(uint16_t))) {
-    const auto [least, most] = ExtentOf(values, dim);
-    const uint32_t bias = ToFloat16(std::bit_cast<uint32_t>(least));
-    uint32_t scale = ToFloat16(std::bit_cast<uint32_t>((most - FromFloat16(bias)) / kTop));
-    if ((bias & 0x7fff) == kInfinityOfFloat16 || (scale & 0x7fff) == kInfinityOfFloat16) return false;
-    if ((scale & 0x7fff) == 0) scale = kOne;
-    Encode(values, dim, FromFloat16(bias), 1 / FromFloat16(scale), kTop, codes);
-    for (size_t i = 0; i < dim / 2; ++i) out[i] = codes[2 * i] | (codes[(2 * i) + 1] << 4);
-    Store(out + (dim / 2), std::array{static_cast<uint16_t>(scale), static_cast<uint16_t>(bias)});
-  }
-  return true;
+SHEAF_VECTORISED bool PackInt4(const std::byte* values, size_t rows, size_t dim, std::byte* out) {
+  return Pack<Int4>(values, rows, dim, out);
 }
 
 }  // namespace
@@ -184,7 +249,7 @@ bool RoundRows(ByteSpan values, TableShape shape, std::span<std::byte> out) {
     case ElementType::kInt8Rowwise:
       return PackInt8(values.data(), rows, shape.dim, out.data());
     case ElementType::kInt4Rowwise:
-      return PackInt4(values.data(), rows, shape.dim, std::vector<std::byte>(shape.dim).data(), out.data());
+      return PackInt4(values.data(), rows, shape.dim, out.data());
     default:
       std::ranges::copy(values, out.begin());
       return true;
