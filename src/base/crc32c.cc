@@ -51,20 +51,41 @@ uint32_t PortableCrc32c(uint32_t crc, ByteSpan data) {
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx512f,vpclmulqdq")]] uint32_t FoldedCrc32c(uint32_t crc, const std::byte* data,
-                                                            size_t folds) {
+// The instruction takes three cycles, and a new one can start in each.
+[[gnu::target("sse4.2,pclmul")]] uint32_t ThreeWayCrc32c(uint32_t crc, ByteSpan data) {
+  constexpr size_t kPart = kLongCrcBytes / 3;
+  constexpr int64_t kPastTwoParts = Shifted(1U << 31, 16 * kPart - 33);
+  constexpr int64_t kPastOnePart = Shifted(1U << 31, 8 * kPart - 33);
+  const __m128i factors = _mm_set_epi64x(kPastOnePart, kPastTwoParts);
+  for (; data.size() >= 3 * kPart; data = data.subspan(3 * kPart)) {
+    std::array<uint64_t, 3> sums{crc};
+    for (size_t at = 0; at < kPart; at += sizeof(uint64_t)) {
+      for (size_t way = 0; way < sums.size(); ++way)
+        AddToCrc32c<uint64_t>(sums[way], &data[way * kPart + at]);
+    }
+    const __m128i early = _mm_set_epi64x(static_cast<int64_t>(sums[1]), static_cast<int64_t>(sums[0]));
+    const __m128i moved =
+        _mm_clmulepi64_si128(early, factors, 0x00) ^ _mm_clmulepi64_si128(early, factors, 0x11);
+    crc = static_cast<uint32_t>(_mm_crc32_u64(0, moved[0]) ^ sums[2]);
+  }
+  return SerialCrc32c(crc, data);
+}
+
+[[gnu::target("avx512f,vpclmulqdq")]] uint32_t FoldedCrc32c(uint32_t crc, ByteSpan data) {
+  constexpr size_t kFoldBytes = 64;
   static constexpr Factors kToNextFold = FactorsFor({64, 64, 64, 64});
   static constexpr Factors kToLastQuarter = FactorsFor({48, 32, 16, 0});
   constexpr __mmask8 kLastQuarter = 0xc0;
-  __m512i sums = _mm512_loadu_si512(data) ^ _mm512_zextsi128_si512(_mm_cvtsi32_si128(static_cast<int>(crc)));
-  for (size_t fold = 1; fold < folds; ++fold)
-    sums = Moved(sums, kToNextFold) ^ _mm512_loadu_si512(data + fold * kFoldBytes);
+  __m512i sums =
+      _mm512_loadu_si512(data.data()) ^ _mm512_zextsi128_si512(_mm_cvtsi32_si128(static_cast<int>(crc)));
+  for (data = data.subspan(kFoldBytes); data.size() >= kFoldBytes; data = data.subspan(kFoldBytes))
+    sums = Moved(sums, kToNextFold) ^ _mm512_loadu_si512(data.data());
   sums = _mm512_mask_mov_epi64(Moved(sums, kToLastQuarter), kLastQuarter, sums);
   const __m256i half =
       __builtin_shufflevector(sums, sums, 0, 1, 2, 3) ^ __builtin_shufflevector(sums, sums, 4, 5, 6, 7);
   const __m128i quarter =
       __builtin_shufflevector(half, half, 0, 1) ^ __builtin_shufflevector(half, half, 2, 3);
-  return static_cast<uint32_t>(_mm_crc32_u64(_mm_crc32_u64(0, quarter[0]), quarter[1]));
+  return SerialCrc32c(_mm_crc32_u64(_mm_crc32_u64(0, quarter[0]), quarter[1]), data);
 }
 #endif
 

@@ -24,6 +24,10 @@ TEST(Crc32c, IsTheSameForLongRowsThatAreFolded) {
     const auto crc = static_cast<uint32_t>(Mix(bytes.size()));
     bytes.push_back(static_cast<std::byte>(crc));
     ASSERT_EQ(Crc32c(crc, bytes), PortableCrc32c(crc, bytes)) << bytes.size();
+#ifdef __x86_64__
+    if (!__builtin_cpu_supports("pclmul")) continue;
+    ASSERT_EQ(ThreeWayCrc32c(crc, bytes), PortableCrc32c(crc, bytes)) << bytes.size();
+#endif
   }
 }
 
