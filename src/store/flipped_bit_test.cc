@@ -83,7 +83,7 @@ struct TwoVersions : Node {
 
 TEST(FlippedBit, AnywhereOnALookupsPathIsNoticedByEveryLoop) {
   const std::vector<uint64_t> ids = IdsBelow(2 * kRows);
-  for (const uint32_t row_bytes : {3, 32}) {
+  for (const uint32_t row_bytes : {3, 32, 47}) {
     TwoVersions node(row_bytes);
     const ModelTable& table = node.models[2]["t"];
     for (const GatherLoop loop :
@@ -116,6 +116,22 @@ TEST(FlippedBit, IsNoticedWhereverTheIndexHasPutTheRow) {
       ASSERT_EQ(Ask(*copy, node.models[1]["t"], {&id, 1}), Outcome::kRefused) << id;
       Flip(byte);
     }
+  }
+}
+
+// Buckets are checked several at a time. Their parity word is read for nothing else.
+TEST(FlippedBit, InABucketIsNoticedWhereverItsIdStandsInTheCall) {
+  Node node({.index_seed = 1});
+  ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, 5000, 8)}}));
+  const CopyHandle copy = node.store->Find(Key(1));
+  const TableView& view = copy->snapshots()[0]->view();
+  const std::vector<uint64_t> ids = IdsBelow(70);
+  for (const uint64_t id : ids) {
+    const uint64_t key = IndexKey(id, view.seed);
+    const auto* parity = reinterpret_cast<const std::byte*>(&view.Page(key).Home(key)->labels.back());
+    Flip(parity, id % 16);
+    ASSERT_EQ(Ask(*copy, node.models[1]["t"], ids), Outcome::kRefused) << id;
+    Flip(parity, id % 16);
   }
 }
 

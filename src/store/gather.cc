@@ -1,11 +1,11 @@
 // Each read of a lookup misses the caches and depends on the one before: a directory, a bucket, a slot. So
-// IDs pass through a pipeline, whatever their sections, in which each stage prefetches what the next will
+// IDs pass through a pipeline, whatever their sections, in which each step prefetches what the next will
 // read. The few that are not in the first slot that their bucket suggests wait until the end, and so stall
 // nothing.
 //
 // A prefetch that misses the TLB waits for its address, and overlaps only with those a few hundred
-// instructions away. So the pipeline's loops are short, and other work is done before them.
-// journal/a-small-index.md has the measurements.
+// instructions away. So prefetches come in bursts, and every other instruction adds to the time.
+// journal/rows-stay-packed.md has the measurements.
 #include "store/gather.h"
 
 #ifdef __x86_64__
@@ -16,6 +16,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <functional>
 #include <utility>
 
 #include "store/prefetch.h"
@@ -25,8 +26,6 @@ namespace {
 
 constexpr size_t kWindowIds = 512;
 constexpr size_t kStride = 16;
-constexpr size_t kBucketsAhead = 32;      // IDs between FetchBucket and FindSlot.
-constexpr size_t kSlotsAhead = 32;        // IDs between FindSlot and the copy.
 constexpr size_t kMostPackedBytes = 512;  // Of one table's extents and directory.
 
 // As a template argument: the tables' rows differ in size, or have an uncommon one.
@@ -38,12 +37,34 @@ ByteSpan ExtentsAndDirectory(const TableView& table) {
           reinterpret_cast<const std::byte*>(table.directory + table.directory_size())};
 }
 
+// Where an ID's search goes if its bucket suggests no slot: to whichever of these is another ID.
+constexpr std::array<uint64_t, 2> kStrangers{0, 1};
+
 #ifdef __x86_64__
-[[gnu::target("avx512bw,avx512vl")]] inline uint32_t MatchesWithAvx512(const Bucket& bucket, uint16_t tag,
-                                                                       uint16_t bits) {
-  const __m256i labels = _mm256_load_si256(reinterpret_cast<const __m256i*>(&bucket));
-  return Bucket::kAllEntries & _mm256_cmpeq_epi16_mask(labels & _mm256_set1_epi16(static_cast<int16_t>(bits)),
-                                                       _mm256_set1_epi16(static_cast<int16_t>(tag)));
+// As Bucket::Matches, but with two bits for each entry.
+[[gnu::target("avx2")]] inline uint32_t MatchingBytes(const Bucket& bucket, uint16_t tag, uint16_t bits) {
+  using Sixteen [[gnu::vector_size(32)]] = uint16_t;
+  const auto labels = Sixteen(_mm256_load_si256(reinterpret_cast<const __m256i*>(&bucket)));
+  return ((1U << 2 * Bucket::kEntries) - 1) & _mm256_movemask_epi8(__m256i((labels & bits) == tag));
+}
+
+[[gnu::target("avx2"), gnu::always_inline]] inline __m256i Halved(const Bucket* bucket) {
+  const auto* halves = reinterpret_cast<const __m256i*>(bucket);
+  return halves[0] ^ halves[1];
+}
+
+// Halves each, and interleaves the results.
+[[gnu::target("avx2"), gnu::always_inline]] inline __m256i Halved(__m256i one, __m256i other) {
+  return _mm256_unpacklo_epi32(one, other) ^ _mm256_unpackhi_epi32(one, other);
+}
+
+// Bucket::HasSoundParity of four, which share most of the steps.
+[[gnu::target("avx2")]] inline bool FourHaveSoundParity(const Bucket* const* four) {
+  const __m256i wide =
+      Halved(Halved(Halved(four[0]), Halved(four[1])), Halved(Halved(four[2]), Halved(four[3])));
+  const __m128i sums = _mm256_castsi256_si128(wide) ^ _mm256_extracti128_si256(wide, 1);
+  return _mm_testz_si128(sums ^ _mm_srli_epi32(sums, 16) ^ _mm_set1_epi32(Bucket::kSoundSum),
+                         _mm_set1_epi32(UINT16_MAX)) != 0;
 }
 #endif
 
@@ -76,13 +97,15 @@ class Window {
       if (!sound_) break;
       FindBuckets(some.size());
       std::fill_n(statuses + start, some.size(), RowStatus::kFound);
-      rows = CopyRows(some, rows, pace);
-      Settle(some, statuses + start);
+      rows = CopyRows(some, rows, statuses + start, pace);
+      if (sound_) Settle(some, statuses + start);
     }
     return sound_;
   }
 
  private:
+  static constexpr bool kHasAvx2 = kLoop >= GatherLoop::kAvx2;
+
   struct Doubt {
     size_t position;
     std::byte* row;
@@ -101,9 +124,10 @@ class Window {
     }
   }
 
-  // The compiler makes this a vector loop. Whole strides need no code for a remainder.
+  // The compiler makes this a vector loop. Whole strides need no code for a remainder, and the
+  // last is filled with the first ID, whose bucket is fetched anyway.
   [[gnu::always_inline]] void FindBuckets(size_t count) {
-    std::fill_n(&keys_[count], kStride, 0);
+    std::fill_n(&keys_[count], kStride, keys_[0]);
     std::fill_n(&pages_[count], kStride, pages_[0]);
     std::fill_n(&masks_[count], kStride, masks_[0]);
     for (size_t first = 0; first < count; first += kStride) {
@@ -112,88 +136,76 @@ class Window {
     }
   }
 
-  // Copies the rows that are in the first slot that their bucket suggests, and notes the others as doubts.
-  // Returns the end of the rows.
-  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows, Pace pace) {
+  // Answers the IDs that their first bucket decides, and leaves the others as doubts. Returns the end of the
+  // rows.
+  [[gnu::always_inline]] std::byte* CopyRows(std::span<const uint64_t> ids, std::byte* rows,
+                                             RowStatus* statuses, Pace pace) {
     const size_t count = ids.size();
     doubt_count_ = 0;
-    const auto fetch_slot = [&](size_t i) __attribute__((always_inline)) {
-      PrefetchSlot<Cache::kFirst>(slots_[i], RowBytes(i));
-    };
-    const auto deliver = [&](size_t i) __attribute__((always_inline)) {
-      const size_t bytes = RowBytes(i);
-      if (matches_[i] != 0 && IdIn(slots_[i]) == ids[i]) [[likely]] {
-        CopyRow(rows, RowIn(slots_[i]), bytes);
-        Vouch(IsSoundSlot(slots_[i], bytes));
-      } else {
-        doubts_[doubt_count_++] = {i, rows};
-        Prefetch<Cache::kFirst>(buckets_[i] + (buckets_[i]->WasPassed() ? 1 : 0));
+    // How many IDs have passed each step.
+    size_t asked = 0;
+    size_t found = 0;
+    size_t delivered = 0;
+    for (size_t front = pace.burst; delivered < count; front += pace.burst) {
+      const auto behind = [&](size_t lag) { return std::min(count, front - std::min(front, lag)); };
+      const size_t to_ask = behind(0), to_find = behind(pace.lag), to_deliver = behind(2 * size_t{pace.lag});
+      for (size_t i = found; i < to_find; i += Pace::kLeastBurst) Vouch(HaveSoundParity(i));
+      if (!sound_) break;
+      for (size_t i = found; i < to_find; ++i) FindSlot(i, ids[i]);
+      if (!sound_) break;
+      for (; asked < to_ask; ++asked) Prefetch<Cache::kFirst>(buckets_[asked]);
+      for (; found < to_find; ++found) PrefetchSlot<Cache::kFirst>(slots_[found], RowBytes(found));
+      Doubt* const first_doubt = doubts_.data() + doubt_count_;
+      Doubt* end = first_doubt;
+      for (; delivered < to_deliver; ++delivered) {
+        const std::byte* const slot = slots_[delivered];
+        const size_t bytes = RowBytes(delivered);
+        if (IdIn(slot) == ids[delivered]) [[likely]] {
+          Vouch(CopyAndCheck(rows, slot, bytes));
+        } else {
+          *end++ = {delivered, rows};
+        }
+        rows += bytes;
       }
-      rows += bytes;
-    };
-    pace == Pace::kEven ? RunEvenly(count, fetch_slot, deliver)
-                        : RunInBursts(count, static_cast<size_t>(pace), fetch_slot, deliver);
+      for (const Doubt doubt : std::span(first_doubt, end)) Pursue(doubt, statuses);
+    }
     return rows;
   }
 
-  // Suits a cold TLB: prefetches follow each other closely. Each step stays two bursts behind the one before.
-  [[gnu::always_inline]] void RunInBursts(size_t count, size_t burst, const auto& fetch_slot,
-                                          const auto& deliver) {
-    const auto behind = [&](size_t asked) { return asked == count ? count : asked - std::min(asked, burst); };
-    size_t delivered = 0;
-    size_t slots = 0;  // How many IDs have had theirs asked for.
-    size_t buckets = 0;
-    while (delivered < count) {
-      const size_t due = behind(slots), found = behind(buckets), next = std::min(count, buckets + burst);
-      for (size_t i = slots; i < found; ++i) FindSlot(i);
-      for (; buckets < next; ++buckets) FetchBucket(buckets);
-      for (; slots < found; ++slots) fetch_slot(slots);
-      for (; delivered < due; ++delivered) deliver(delivered);
-    }
-  }
-
-  // Suits a warm one: the work hides behind the fetches.
-  [[gnu::always_inline]] void RunEvenly(size_t count, const auto& fetch_slot, const auto& deliver) {
-    const auto find_and_fetch_slot = [&](size_t i) __attribute__((always_inline)) {
-      FindSlot(i);
-      fetch_slot(i);
-    };
-    for (size_t i = 0; i < std::min(count, kBucketsAhead); ++i) FetchBucket(i);
-    for (size_t i = 0; i < std::min(count, kSlotsAhead); ++i) {
-      if (i + kBucketsAhead < count) FetchBucket(i + kBucketsAhead);
-      find_and_fetch_slot(i);
-    }
-    size_t i = 0;
-    for (; i + kSlotsAhead + kBucketsAhead < count; ++i) {  // The pipeline is full.
-      FetchBucket(i + kSlotsAhead + kBucketsAhead);
-      find_and_fetch_slot(i + kSlotsAhead);
-      deliver(i);
-    }
-    for (; i < count; ++i) {
-      if (i + kSlotsAhead < count) find_and_fetch_slot(i + kSlotsAhead);
-      deliver(i);
-    }
-  }
-
-  [[gnu::always_inline]] void FetchBucket(size_t i) const { Prefetch<Cache::kFirst>(buckets_[i]); }
-
-  static uint32_t Matches(const Bucket& bucket, uint16_t tag, uint16_t bits) {
+  [[gnu::always_inline]] bool HaveSoundParity(size_t first) const {
 #ifdef __x86_64__
-    if (kLoop == GatherLoop::kAvx512) return MatchesWithAvx512(bucket, tag, bits);
+    if constexpr (kHasAvx2) return FourHaveSoundParity(&buckets_[first]);
+#endif
+    return std::all_of(&buckets_[first], &buckets_[first] + Pace::kLeastBurst,
+                       std::mem_fn(&Bucket::HasSoundParity));
+  }
+
+  // Of the entries with the ID's tag. Each has kBitsPerMatch bits.
+  static constexpr size_t kBitsPerMatch = kHasAvx2 ? 2 : 1;
+  [[gnu::always_inline]] uint32_t Matches(size_t i) const {
+    const Bucket& bucket = *buckets_[i];
+    const uint16_t tag = tags_[i], bits = masks_[i].bits();
+#ifdef __x86_64__
+    if constexpr (kHasAvx2) return MatchingBytes(bucket, tag, bits);
 #endif
     return kLoop == GatherLoop::kPortable ? bucket.PortableMatches(tag, bits) : bucket.Matches(tag, bits);
   }
 
-  // Only damage makes it take a branch. Without a match, the spare entry yields an address in the first
-  // extent that is prefetched but never read.
-  [[gnu::always_inline]] void FindSlot(size_t i) {
+  // The bucket has sound parity.
+  [[gnu::always_inline]] void FindSlot(size_t i, const uint64_t& id) {
     const Bucket& bucket = *buckets_[i];
-    const uint32_t matches = Vouch(bucket.HasSoundParity()) ? Matches(bucket, tags_[i], masks_[i].bits()) : 0;
-    const size_t entry = std::countr_zero(matches | 1U << Bucket::kEntries);
-    const uint16_t label = bucket.labels[entry] * (matches != 0 ? 1 : 0);
-    const ExtentRef extent = tables_[i]->extents[masks_[i].ExtentOf(label)];
-    matches_[i] = Vouch(extent.IsSound()) ? matches : 0;
-    slots_[i] = extent.At(bucket.places[entry] * SlotBytes(RowBytes(i)));
+    if (const uint32_t matches = Matches(i); matches != 0) [[likely]] {
+      const size_t offset = std::countr_zero(uint64_t{matches}) * (sizeof(uint16_t) / kBitsPerMatch);
+      const auto word = [&](const auto& words) -> size_t {
+        return Load<uint16_t>(reinterpret_cast<const std::byte*>(words.data()) + offset);
+      };
+      const ExtentRef extent = tables_[i]->extents[word(bucket.labels) - tags_[i]];
+      Vouch(extent.IsSound());
+      slots_[i] = extent.At(word(bucket.places) * SlotBytes(RowBytes(i)));
+    } else {
+      slots_[i] = reinterpret_cast<const std::byte*>(&kStrangers[id == kStrangers[0] ? 1 : 0]);
+      Prefetch<Cache::kFirst>(&bucket + (bucket.WasPassedBy(keys_[i]) ? 1 : 0));
+    }
   }
 
   [[gnu::always_inline]] bool Vouch(bool sound) {
@@ -215,39 +227,62 @@ class Window {
     }
   }
 
-  // A copy of a known size is a few instructions. Any other is a call.
-  [[gnu::always_inline]] static void CopyRow(std::byte* to, const std::byte* row, size_t bytes) {
-    switch (bytes) {
-      case 16:
-        return Copy<16>(to, row);
-      case 32:
-        return Copy<32>(to, row);
-      case 64:
-        return Copy<64>(to, row);
-      case 128:
-        return Copy<128>(to, row);
-      case 256:
-        return Copy<256>(to, row);
-      default:
-        std::memcpy(to, row, bytes);
+#ifdef __x86_64__
+  // Copies pieces of kBytes while that many are left, and adds them to the CRC.
+  template <size_t kBytes, class Word = uint64_t>
+  [[gnu::always_inline]] static void CopyPieces(std::byte* to, const std::byte* row, size_t& at, size_t end,
+                                                uint64_t& crc) {
+    for (; at + kBytes <= end; at += kBytes) {
+      Copy<kBytes>(to + at, row + at);
+      for (size_t word = 0; word < kBytes; word += sizeof(Word)) AddToCrc32c<Word>(crc, row + at + word);
+    }
+  }
+#endif
+
+  // A short row is copied and checked in one loop, so a change of size misleads only one branch.
+  [[gnu::always_inline]] static bool CopyAndCheck(std::byte* to, const std::byte* slot, size_t bytes) {
+    const std::byte* const row = RowIn(slot);
+#ifdef __x86_64__
+    if (kHasAvx2 && bytes < kLongCrcBytes) {
+      uint64_t crc = kRowCheckStart;
+      AddToCrc32c<uint64_t>(crc, slot);
+      size_t at = 0;
+      CopyPieces<kRowBytes == kAnyRowBytes ? 32 : kRowBytes>(to, row, at, bytes, crc);
+      if (at < bytes) {
+        CopyPieces<sizeof(uint64_t)>(to, row, at, bytes, crc);
+        CopyPieces<sizeof(uint32_t), uint32_t>(to, row, at, bytes, crc);
+        CopyPieces<1, uint8_t>(to, row, at, bytes, crc);
+      }
+      return static_cast<uint32_t>(crc) == Load<uint32_t>(row + bytes);
+    }
+#endif
+    if constexpr (kRowBytes == kAnyRowBytes) {
+      std::memcpy(to, row, bytes);
+    } else {
+      Copy<kRowBytes>(to, row);
+    }
+    return IsSoundSlot(slot, bytes);
+  }
+
+  // For an ID that is missing, has gone on to a later bucket, or shares its tag with another. Unless it is
+  // surely missing, it stays a doubt, whose slots arrive while the pipeline goes on.
+  [[gnu::always_inline]] void Pursue(Doubt doubt, RowStatus* statuses) {
+    const size_t i = doubt.position;
+    std::memset(doubt.row, 0, RowBytes(i));
+    statuses[i] = RowStatus::kMissing;
+    if (Matches(i) != 0 || buckets_[i]->WasPassedBy(keys_[i])) {
+      tables_[i]->PrefetchSlots(keys_[i]);
+      doubts_[doubt_count_++] = doubt;
+    } else {
+      Vouch(buckets_[i]->HasSoundCode());
     }
   }
 
-  // The IDs that are missing, have gone on to a later bucket, or share their tag with another.
   [[gnu::always_inline]] void Settle(std::span<const uint64_t> ids, RowStatus* statuses) {
-    size_t open = 0;
     for (const auto [i, row] : std::span(doubts_.data(), doubt_count_)) {
-      std::memset(row, 0, RowBytes(i));
-      statuses[i] = RowStatus::kMissing;
-      Vouch(buckets_[i]->HasSoundCode());
-      doubts_[open] = {i, row};
-      open += matches_[i] != 0 || buckets_[i]->WasPassedBy(keys_[i]) ? 1 : 0;
-    }
-    for (const auto [i, row] : std::span(doubts_.data(), open)) tables_[i]->PrefetchSlots(keys_[i]);
-    for (const auto [i, row] : std::span(doubts_.data(), open)) {
       const Bucket::Entry entry = tables_[i]->Locate(ids[i], keys_[i]);
       if (Vouch(!entry.damaged) && entry.bucket != nullptr) {
-        CopyRow(row, RowIn(tables_[i]->Slot(entry)), RowBytes(i));
+        std::memcpy(row, RowIn(tables_[i]->Slot(entry)), RowBytes(i));
         statuses[i] = RowStatus::kFound;
       }
     }
@@ -260,7 +295,6 @@ class Window {
   std::array<PageRef, kWindowIds + kStride> pages_;
   std::array<const Bucket*, kWindowIds> buckets_;
   std::array<uint16_t, kWindowIds> tags_;
-  std::array<uint16_t, kWindowIds> matches_;
   std::array<const std::byte*, kWindowIds> slots_;
   bool sound_;  // Nothing that it has read is damaged.
   size_t doubt_count_;

@@ -12,9 +12,16 @@
 
 namespace sheaf {
 
-// A burst's value is its number of IDs.
-enum class Pace : uint8_t { kEven = 0, kBurstsOf4 = 4, kBurstsOf8 = 8, kBurstsOf16 = 16 };
-inline constexpr std::array kPaces{Pace::kEven, Pace::kBurstsOf4, Pace::kBurstsOf8, Pace::kBurstsOf16};
+// Each step of a gather takes `burst` IDs at a time, and stays `lag` IDs behind the step before.
+struct Pace {
+  static constexpr size_t kLeastBurst = 4;  // Both are multiples of it.
+
+  uint8_t burst;
+  uint8_t lag;
+
+  bool operator==(const Pace&) const = default;
+};
+inline constexpr std::array<Pace, 4> kPaces{{{4, 8}, {8, 16}, {16, 32}, {64, 64}}};
 
 // Each round of calls begins with a trial of all paces, and goes on with the one of the lowest median.
 class PaceChooser {
@@ -46,7 +53,7 @@ class PaceChooser {
   }
 
   size_t calls_ = 0;
-  Pace best_ = Pace::kBurstsOf16;
+  Pace best_ = kPaces[2];
   std::array<std::array<float, kSamples>, kPaces.size()> costs_{};
 };
 

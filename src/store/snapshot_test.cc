@@ -169,7 +169,7 @@ TEST(Snapshot, EveryLoopThatThisProcessorHasGathersEveryRowSize) {
   Random random(1);
   const auto heap = std::make_shared<PageHeap>(0);
   std::vector<Version> tables;
-  for (const uint32_t row_bytes : {1, 16, 32, 64, 100, 128, 256, 1500}) {
+  for (const uint32_t row_bytes : {1, 16, 32, 47, 64, 100, 128, 191, 192, 256, 1500}) {
     tables.push_back(Edit(*heap, row_bytes, {}, RandomChanges(random, 1800, kIdRange, 0)));
   }
   for (const GatherLoop loop :
