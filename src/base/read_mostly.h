@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/cpu.h"
+
 namespace sheaf {
 
 // A value is immutable once it is published. A reader counts itself in before it loads the value, and out
@@ -26,6 +28,11 @@ class ReadMostly {
     readers_.fetch_add(1);
     const Visit visit{readers_};
     return read(*current_.load());
+  }
+
+  // For any thread. Asks memory for the value, so that a Read soon afterwards does not wait for it.
+  [[gnu::always_inline]] void Expect() const {
+    PrefetchBytes<Cache::kFirst>(current_.load(std::memory_order_relaxed), sizeof(Value));
   }
 
   // The rest is for the writer's thread.

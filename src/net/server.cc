@@ -90,7 +90,7 @@ Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
 }
 
 Responder::Responder(Connection& connection, const Frame& request)
-    : exchange_(std::make_shared<Loan>(connection, request)) {}
+    : exchange_(std::allocate_shared<Loan>(Bytes::Allocator<Loan>(), connection, request)) {}
 
 Status Responder::CheckNotBarred() const {
   const CallerMeter& meter = exchange_->meter();
@@ -161,6 +161,7 @@ Server::~Server() {
 void Server::Handle(uint16_t type, Rights rights, Handler handler, std::vector<EventLoop*> loops) {
   SHEAF_CHECK(!listener_);
   routes_[type] = {.rights = rights, .handler = std::move(handler), .loops = std::move(loops)};
+  if (type == kShardCall) read_route_ = &routes_[type];
 }
 
 void Server::AllowUnfounded(std::initializer_list<uint16_t> types) {
@@ -212,14 +213,20 @@ EventLoop* Server::ChooseLoop(uint16_t type) {
   return route.loops[route.connections_dealt++ % route.loops.size()];
 }
 
+const Server::Route* Server::FindRoute(uint16_t type) const {
+  if (type == kShardCall) return read_route_;
+  const auto found = routes_.find(type);
+  return found != routes_.end() ? &found->second : nullptr;
+}
+
 void Server::Dispatch(Connection& connection, Frame frame) {
   Responder responder(connection, frame);
-  const auto found = routes_.find(frame.header.type);
-  if (found == routes_.end()) {
+  const Route* const found = FindRoute(frame.header.type);
+  if (found == nullptr) {
     return responder.Fail(
         Error(Code::kInvalidArgument, "this node does not serve messages of type ", frame.header.type));
   }
-  const Route& route = found->second;
+  const Route& route = *found;
   if ((connection.peer_rights() & route.rights) == 0) {
     return responder.Fail(Error(Code::kPermissionDenied, "this needs a certificate with the ",
                                 DescribeRights(route.rights), " right"));

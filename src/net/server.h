@@ -158,11 +158,13 @@ class Server {
   void AddCallerRoutes();
   void OnAccept(Fd socket);
   EventLoop* ChooseLoop(uint16_t type);
+  const Route* FindRoute(uint16_t type) const;
   void Dispatch(Connection& connection, Frame frame);
 
   EventLoop& loop_;
   Security security_;
   std::unordered_map<uint16_t, Route> routes_;
+  const Route* read_route_ = nullptr;  // kShardCall's, which a search would reach by two more cache misses
   std::shared_ptr<MemoryBudget> budget_ = std::make_shared<MemoryBudget>(kReadersBudget);
   std::shared_ptr<MemoryBudget> bulk_budget_ = std::make_shared<MemoryBudget>();
   std::shared_ptr<Callers> callers_;

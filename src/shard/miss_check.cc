@@ -2,10 +2,16 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "base/status.h"
 
 namespace sheaf {
+
+const MissCheck::Version* MissCheck::Find(const Placements& placements, const Uid& identity) {
+  const auto found = std::ranges::lower_bound(placements, identity, {}, &Version::identity);
+  return found != placements.end() && found->identity == identity ? &*found : nullptr;
+}
 
 void MissCheck::Learn(const Catalog& catalog, const std::function<bool(const Uid&)>& holds,
                       std::span<const Manifest> others) {
@@ -16,19 +22,20 @@ void MissCheck::Learn(const Catalog& catalog, const std::function<bool(const Uid
     if (draft.candidate) listed[draft.candidate->manifest.identity] = &draft.candidate->manifest;
   }
   const Placements& known = placements_.current();
-  const auto is_known = [&](const auto& entry) { return known.contains(entry.first); };
-  const auto is_gone = [&](const auto& entry) {
-    return !listed.contains(entry.first) && !holds(entry.first);
+  const auto is_known = [&](const auto& entry) { return Find(known, entry.first) != nullptr; };
+  const auto is_gone = [&](const Version& version) {
+    return !listed.contains(version.identity) && !holds(version.identity);
   };
   if (std::ranges::all_of(listed, is_known) && std::ranges::none_of(known, is_gone)) return;
 
   Placements next = known;
   std::erase_if(next, is_gone);
   for (const auto& [identity, manifest] : listed) {
-    if (next.contains(identity)) continue;
-    std::vector<Placement>& tables = next[identity];
+    if (Find(known, identity) != nullptr) continue;
+    std::vector<Placement>& tables = next.emplace_back(Version{identity}).tables;
     for (const TableEntry& table : manifest->tables) tables.emplace_back(manifest->plan, table);
   }
+  std::ranges::sort(next, {}, &Version::identity);
   placements_.Publish(std::move(next));
 }
 
@@ -45,14 +52,14 @@ Status MissCheck::Check(const Copy& copy, std::span<const CallSection> sections,
 
   const CopyKey& key = copy.key();
   return placements_.Read([&](const Placements& placements) -> Status {
-    const auto version = placements.find(key.version);
-    if (version == placements.end() || version->second.size() != copy.tables().size()) {
+    const Version* const version = Find(placements, key.version);
+    if (version == nullptr || version->tables.size() != copy.tables().size()) {
       return Error(Code::kVersionUnavailable, "this node has yet to learn which IDs belong to ", key);
     }
     size_t end = 0;
     for (const CallSection& section : sections) {
       for (end += section.count; miss < end; miss = next_miss(miss + 1)) {
-        const Placement& placement = version->second[section.table];
+        const Placement& placement = version->tables[section.table];
         const std::optional<uint32_t> lane = placement.CopyOn(key.shard);
         if (lane && placement.ShardOf(ids[miss], *lane) == key.shard) continue;
         return Error(Code::kInvalidArgument, "ID ", ids[miss], " of table '",

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <span>
 #include <vector>
 
@@ -27,9 +26,17 @@ class MissCheck {
   // another shard, and with kVersionUnavailable if one is missing and the version's plan is unknown.
   Status Check(const Copy& copy, std::span<const CallSection> sections, std::span<const uint64_t> ids,
                const RowStatus* statuses) const;
+  // See ReadMostly.
+  [[gnu::always_inline]] void Expect() const { placements_.Expect(); }
 
  private:
-  using Placements = std::map<Uid, std::vector<Placement>>;  // Of each version's tables.
+  struct Version {
+    Uid identity;
+    std::vector<Placement> tables;
+  };
+  using Placements = std::vector<Version>;  // By identity.
+
+  static const Version* Find(const Placements& placements, const Uid& identity);
 
   ReadMostly<Placements> placements_;
 };

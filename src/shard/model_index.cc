@@ -21,18 +21,20 @@ void ModelIndex::Learn(const Catalog& catalog, std::span<const Manifest> others)
   if (known.stamp == catalog.stamp && std::ranges::all_of(others, is_known)) return index_.Reclaim();
   Index next{.stamp = catalog.stamp, .discarded = catalog.discarded};
   for (const Manifest& manifest : others) next.owners[manifest.identity] = manifest.model;
+  std::map<uint32_t, std::vector<uint64_t>> served;
   for (const VersionRecord& version : catalog.versions) {
     const Manifest& manifest = version.manifest;
     next.owners[manifest.identity] = manifest.model;
-    const auto [entry, is_new] = next.models.try_emplace(manifest.model_serial);
-    std::vector<uint64_t>& numbers = entry->second.numbers;
+    const auto [entry, is_new] = served.try_emplace(manifest.model_serial);
+    std::vector<uint64_t>& numbers = entry->second;
     // One that has just retired may be the last that is required.
     if (is_new) numbers = ServedLately(catalog, manifest.model);
     if (!manifest.held) numbers.insert(std::ranges::lower_bound(numbers, manifest.number), manifest.number);
   }
-  for (auto& [serial, model] : next.models) {
-    const auto old = known.models.find(serial);
-    model.reads = old != known.models.end() ? old->second.reads : std::make_shared<ReadMark>();
+  next.models.reserve(served.size());
+  for (const auto& [serial, numbers] : served) {
+    const Model* const old = known.Find(serial);
+    next.models.push_back({serial, numbers, old != nullptr ? old->reads : std::make_shared<ReadMark>()});
   }
   for (const DraftRecord& draft : catalog.drafts) {
     next.owners[draft.id] = draft.model;
@@ -43,10 +45,15 @@ void ModelIndex::Learn(const Catalog& catalog, std::span<const Manifest> others)
 
 std::set<uint32_t> ModelIndex::ReadInLastMinute(Time now) const {
   std::set<uint32_t> read;
-  for (const auto& [serial, model] : index_.current().models) {
-    if (serial != kDefaultModel && model.reads->InLastMinute(now)) read.insert(serial);
+  for (const Model& model : index_.current().models) {
+    if (model.serial != kDefaultModel && model.reads->InLastMinute(now)) read.insert(model.serial);
   }
   return read;
+}
+
+const ModelIndex::Model* ModelIndex::Index::Find(uint32_t serial) const {
+  const auto found = std::ranges::lower_bound(models, serial, {}, &Model::serial);
+  return found != models.end() && found->serial == serial ? &*found : nullptr;
 }
 
 Status ModelIndex::Index::Admit(const Uid& identity, const ModelScope& scope) const {
@@ -63,16 +70,16 @@ Status ModelIndex::Admit(const Uid& identity, const ModelScope& scope) const {
 Status ModelIndex::Admit(const ShardCallHeader& call, const ModelScope& scope, News& news) const {
   return index_.Read([&](const Index& index) {
     Status admitted = index.Admit(call.version, scope);
-    const auto model = index.models.find(call.model);
+    const Model* const model = index.Find(call.model);
     if (admitted.code() != Code::kPermissionDenied && index.discarded.Contains(SerialOf(call.version)) &&
-        (model == index.models.end() || !std::ranges::binary_search(model->second.numbers, call.number)))
+        (model == nullptr || !std::ranges::binary_search(model->numbers, call.number)))
       admitted = RemovedError(call.number);
-    if (model == index.models.end()) {
+    if (model == nullptr) {
       news = {};
       return admitted;
     }
-    news = {LastUpTo(model->second.numbers, news.newest), LastUpTo(model->second.numbers, news.required)};
-    if (admitted.ok() && call.is_a_read()) model->second.reads->Note();
+    news = {LastUpTo(model->numbers, news.newest), LastUpTo(model->numbers, news.required)};
+    if (admitted.ok() && call.is_a_read() && call.model != kDefaultModel) model->reads->Note();
     return admitted;
   });
 }

@@ -35,9 +35,12 @@ class ModelIndex {
   // model, whatever the outcome. A discarded version, or one of a dropped model, gets kVersionUnavailable,
   // though its copy may still be there.
   Status Admit(const ShardCallHeader& call, const ModelScope& scope, News& news) const;
+  // See ReadMostly.
+  [[gnu::always_inline]] void Expect() const { index_.Expect(); }
 
  private:
   struct Model {
+    uint32_t serial = 0;
     std::vector<uint64_t> numbers;  // of its versions that are not held, and of some retired ones; in order
     std::shared_ptr<ReadMark> reads;
   };
@@ -45,8 +48,9 @@ class ModelIndex {
     CatalogStamp stamp;
     NumberSet discarded;  // the catalog's
     std::map<Uid, std::string> owners;
-    std::map<uint32_t, Model> models;  // by serial
+    std::vector<Model> models;  // by serial
 
+    const Model* Find(uint32_t serial) const;
     Status Admit(const Uid& identity, const ModelScope& scope) const;
   };
 

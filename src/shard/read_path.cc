@@ -1,5 +1,8 @@
 #include "shard/read_path.h"
 
+#include <array>
+
+#include "base/cpu.h"
 #include "base/status.h"
 #include "model/shard_call.h"
 
@@ -46,6 +49,13 @@ std::vector<CopyKey> ReadPath::TakeDamaged() {
 
 Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, ThreadLoad load, const ModelScope& scope,
                                uint64_t connection) const {
+  // A node wakes with cold caches, and would otherwise wait for these one after another.
+  const ShardStore* store = store_.load(std::memory_order_acquire);
+  models_.Expect();
+  misses_.Expect();
+  for (const void* soon : std::array<const void*, 3>{store, &metrics_.calls, &metrics_.rows_served})
+    Prefetch<Cache::kFirst>(soon);
+
   SHEAF_ASSIGN(const ShardCall call, ShardCall::Parse(payload));
   const ShardCallHeader& asked = call.header;
   if (asked.IsLateAfter(waited))
@@ -57,7 +67,6 @@ Result<Bytes> ReadPath::Gather(ByteSpan payload, Duration waited, ThreadLoad loa
   clients_.Note(asked, connection);
   if (call.IsSuperseded(news.required)) return news_.SendBack(call, news.newest);
   SHEAF_TRY(admitted);
-  const ShardStore* store = store_.load(std::memory_order_acquire);
   const CopyHandle copy = store == nullptr ? nullptr : store->Find({asked.version, asked.shard});
   if (copy == nullptr) {
     return Error(Code::kVersionUnavailable, "this node does not hold shard ", asked.shard, " of version ",
