@@ -60,8 +60,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [saying-why](saying-why.md) | 2027-01-07 | A failure's cause is kept with the peer. | `src/calls/delay_text.h` | Stands |
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [quantised-rows](quantised-rows.md) | 2027-01-08 | PyTorch's packed rows are element types, round as they do there, and are never guessed. | `src/batch/lanes.h`, `src/input/quantised.h` | Stands |
-| [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands, but OpenSSL does the records again |
-| [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Stands |
+| [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands; for the records, see [sealed-records](sealed-records.md) |
+| [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Replaced by [sealed-records](sealed-records.md) |
+| [sealed-records](sealed-records.md) | 2027-01-10 | OpenSSL shakes hands, and Sheaf seals the records. | `src/net` | Stands |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
 | [in-a-memory-cgroup](in-a-memory-cgroup.md) | 2027-01-09 | Peaks of nodes and routers in a real container, with many tables and models. | `src/base/memory_ledger.h` | Stands |
 | [memory-limits](memory-limits.md) | 2027-01-09 | What grows quickly is counted first, and the rest is measured. | `src/base/memory_ledger.h` | Stands |

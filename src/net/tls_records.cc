@@ -180,8 +180,7 @@ bool RecordLayer::SealRecord(std::span<const ByteSpan> inner, size_t content_byt
 
 std::span<std::byte> RecordLayer::Space(size_t size) {
   const ByteSpan kept = unopened();
-  // Within the size if that is much larger, so that every read gets the same warm block.
-  Buffer next(std::max(size, 2 * kept.size()));
+  Buffer next(std::max(size, 2 * kept.size()));  // not their sum, so that every read gets the same warm block
   std::ranges::copy(kept, next.data());
   start_ = 0;
   end_ = kept.size();

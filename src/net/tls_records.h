@@ -96,7 +96,8 @@ class RecordLayer {
 
   // Receiving
 
-  // Where to put up to so many of the peer's next bytes. Then call Received().
+  // Where to put the peer's next bytes: after what is unopened, in a block of that size, or of more if they
+  // would fill half. Then call Received().
   std::span<std::byte> Space(size_t size);
   void Received(size_t size);
   // All that has been received and not opened.

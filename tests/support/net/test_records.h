@@ -40,7 +40,7 @@ struct TestReceiver {
 
   Status Receive(std::string_view stream, size_t largest_read = SIZE_MAX) {
     while (!stream.empty()) {
-      const std::span<std::byte> space = records.Space(size_t{64} << 10);
+      const std::span<std::byte> space = records.Space(std::min(largest_read, size_t{64} << 10));
       const size_t size = std::min({space.size(), stream.size(), largest_read});
       std::memcpy(space.data(), stream.data(), size);
       stream.remove_prefix(size);
