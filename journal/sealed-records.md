@@ -42,7 +42,9 @@ The old is `535e7abe`, and the new `5fcb2500`, which lacks the prefetching and p
 
 So TLS adds about 300 us there, where it added 800. Four of our void probes also missed the gate, as did all 14 of the old.
 
-ZEN5
+The same on Zen 5, with a quarter of the rows, decided nothing. The machine was overloaded by other work, and all six probes missed the gate or were void.
+The old took 2,166, 1,874 and 2,208 us, and the new 2,111, 1,873 and 1,868. So for processors with AVX-512, the gain rests on the smaller benchmark below.
+We did not get to run Zen 5 with AVX-512 hidden.
 
 ## Each change by itself
 

@@ -66,7 +66,9 @@ void Play(Script script) {
   }
 
   TestReceiver receiver(to_server);
-  SHEAF_CHECK(receiver.Receive(stream, largest_read).ok() || !regular || !undamaged);
+  constexpr size_t kMostReads = 256;  // or long streams take all the time
+  SHEAF_CHECK(receiver.Receive(stream, std::max(largest_read, stream.size() / kMostReads)).ok() || !regular ||
+              !undamaged);
   const std::vector<std::string> received = receiver.payloads();
   const size_t checked = regular ? received.size() : owed;
   SHEAF_CHECK(received.size() >= owed && checked <= payloads.size());
