@@ -1,8 +1,8 @@
 // Times the gather of two checkouts on the same tables, at each pace, in turns. duel.sh builds it.
 //   duel THREADS SHARDS ROUNDS SHAPE...
-// A shape is ROW_BYTES[-ROW_BYTES]:IDS:TRAFFIC_KIB[:PERCENT_ABSENT]. The tables are those of one of kestrel's dense shards, and
-// as many bytes. A call goes to any shard, after that much other memory has been read. With none, the call
-// has just been made once, so only the instructions count. Prints the median ns for an ID.
+// A shape is ROW_BYTES[-ROW_BYTES]:IDS:TRAFFIC_KIB[:PERCENT_ABSENT]. The tables are those of one of kestrel's
+// dense shards, and as many bytes. A call goes to any shard, after that much other memory has been read. With
+// none, the call has just been made once, so only the instructions count. Prints the median ns for an ID.
 #include <barrier>
 #include <cmath>
 #include <cstdio>
@@ -13,13 +13,14 @@
 
 using namespace sheaf;
 // Both take TableViews, and each pace's burst and lag.
-#define SIDE(name)                                          \
-  void* name##Make(const void* views, size_t count, int loop); \
-  bool name##Gather(void* gatherer, const void* sections, size_t count, const uint64_t* ids, size_t id_count, \
-                    std::byte* rows, void* statuses, uint8_t burst, uint8_t lag);
-SIDE(Old) SIDE(New) SIDE(OldNarrow) SIDE(NewNarrow)
+#define SIDE(name)                                                                           \
+  void* name##Make(const void* views, size_t count, int loop);                               \
+  bool name##Gather(void* gatherer, const void* sections, size_t count, const uint64_t* ids, \
+                    size_t id_count, std::byte* rows, void* statuses, uint8_t burst, uint8_t lag);
+SIDE(Old)
+SIDE(New) SIDE(OldNarrow) SIDE(NewNarrow)
 
-struct Side {
+    struct Side {
   const char* name;
   decltype(OldMake)* make;
   decltype(OldGather)* gather;
@@ -74,49 +75,52 @@ void Run(size_t threads, size_t shard_count, size_t rounds, const char* shape) {
   std::vector times(threads, std::vector<std::vector<float>>(variants.size()));
   std::barrier ready(threads);
   std::vector<std::jthread> all;
-  for (size_t t = 0; t < threads; ++t) all.emplace_back([&, t] {
-    for (size_t s = t; s < shards.size(); s += threads) shards[s] = Shard(least, most);
-    const std::vector<char> other(traffic * 8 + 1, 1);
-    Buffer out(count * (most + 1));
-    Random random(t);
-    std::vector<uint64_t> ids;
-    std::vector<bool> absent;
-    ready.arrive_and_wait();
-    for (size_t call = 0; call < rounds * variants.size(); ++call) {
-      const Shard& shard = shards[random.Below(shards.size())];
-      for (size_t at = 0; at < traffic; at += 64) std::ignore = *(volatile char*)&other[call % 8 * traffic + at];
-      std::array<CallSection, 35> sections{};
-      for (size_t i = 0; i < count; ++i) ++sections[shard.draws[random.Below(shard.draws.size())]].count;
-      ids.clear(), absent.clear();
-      for (uint32_t number = 0; auto& section : sections) {
-        const double top = std::pow(shard.rows[section.table = number++], 0.2) - 1;
-        for (uint32_t i = 0; i < section.count; ++i) {
-          const double root = 1 + random.Fraction() * top;
-          absent.push_back(random.Below(100) < lacking);
-          ids.push_back(absent.back() ? random.Next() : Mix((uint64_t)(root * root * root * root * root - 1)));
+  for (size_t t = 0; t < threads; ++t)
+    all.emplace_back([&, t] {
+      for (size_t s = t; s < shards.size(); s += threads) shards[s] = Shard(least, most);
+      const std::vector<char> other(traffic * 8 + 1, 1);
+      Buffer out(count * (most + 1));
+      Random random(t);
+      std::vector<uint64_t> ids;
+      std::vector<bool> absent;
+      ready.arrive_and_wait();
+      for (size_t call = 0; call < rounds * variants.size(); ++call) {
+        const Shard& shard = shards[random.Below(shards.size())];
+        for (size_t at = 0; at < traffic; at += 64)
+          std::ignore = *(volatile char*)&other[call % 8 * traffic + at];
+        std::array<CallSection, 35> sections{};
+        for (size_t i = 0; i < count; ++i) ++sections[shard.draws[random.Below(shard.draws.size())]].count;
+        ids.clear(), absent.clear();
+        for (uint32_t number = 0; auto& section : sections) {
+          const double top = std::pow(shard.rows[section.table = number++], 0.2) - 1;
+          for (uint32_t i = 0; i < section.count; ++i) {
+            const double root = 1 + random.Fraction() * top;
+            absent.push_back(random.Below(100) < lacking);
+            ids.push_back(absent.back() ? random.Next()
+                                        : Mix((uint64_t)(root * root * root * root * root - 1)));
+          }
+        }
+        const std::span used(sections.begin(), std::ranges::remove(sections, 0, &CallSection::count).begin());
+        const size_t variant = random.Below(variants.size());
+        const auto [side, pace] = variants[variant];
+        auto* statuses = out.as<RowStatus>(count * most);
+        const auto gather = [&] {
+          SHEAF_CHECK(kSides[side].gather(shard.gatherers[side], used.data(), used.size(), ids.data(), count,
+                                          out.data(), statuses, pace[0], pace[1]));
+        };
+        if (traffic == 0) gather();
+        const Time began = Now();
+        gather();
+        times[t][variant].push_back(Seconds(Now() - began) * 1e9 / count);
+        size_t i = 0, at = 0;
+        for (const auto [table, some] : used) {
+          for (const size_t end = i + some; i < end; ++i, at += shard.snapshots[table]->row_bytes()) {
+            SHEAF_CHECK(statuses[i] == (absent[i] ? RowStatus::kMissing : RowStatus::kFound));
+            SHEAF_CHECK(Load<uint64_t>(out.data() + at) == (absent[i] ? 0 : ids[i]));
+          }
         }
       }
-      const std::span used(sections.begin(), std::ranges::remove(sections, 0, &CallSection::count).begin());
-      const size_t variant = random.Below(variants.size());
-      const auto [side, pace] = variants[variant];
-      auto* statuses = out.as<RowStatus>(count * most);
-      const auto gather = [&] {
-        SHEAF_CHECK(kSides[side].gather(shard.gatherers[side], used.data(), used.size(), ids.data(), count,
-                                        out.data(), statuses, pace[0], pace[1]));
-      };
-      if (traffic == 0) gather();
-      const Time began = Now();
-      gather();
-      times[t][variant].push_back(Seconds(Now() - began) * 1e9 / count);
-      size_t i = 0, at = 0;
-      for (const auto [table, some] : used) {
-        for (const size_t end = i + some; i < end; ++i, at += shard.snapshots[table]->row_bytes()) {
-          SHEAF_CHECK(statuses[i] == (absent[i] ? RowStatus::kMissing : RowStatus::kFound));
-          SHEAF_CHECK(Load<uint64_t>(out.data() + at) == (absent[i] ? 0 : ids[i]));
-        }
-      }
-    }
-  });
+    });
   all.clear();
   printf("%-16s", shape);
   for (size_t variant = 0; variant < variants.size(); ++variant) {

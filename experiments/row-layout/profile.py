@@ -18,14 +18,14 @@ PARTS = {
 rate, seconds = int(sys.argv[1]), int(sys.argv[2])
 with subprocess.Popen(sys.argv[3:], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as run:
     lines = []
-    for line in run.stdout:
+    for line in run.stdout or ():
         lines.append(line)
         if "offering" in line:
             time.sleep(1)
             record = ["perf", "record", "-q", "-a", "-F", "2000", "-o", "perf.data", "sleep", str(seconds)]
             subprocess.run(record, check=False)
 print("".join(line for line in lines if "on time;" in line or "CPU a" in line) or "".join(lines[-8:]), end="")
-spent = collections.Counter()
+spent: dict[str, float] = collections.defaultdict(float)
 for line in subprocess.getoutput("perf script -i perf.data -F comm,ip,sym,dso").splitlines():
     if line.split()[:1] == ["serve"]:
         named = (name for name, pattern in PARTS.items() if re.search(pattern, line))
