@@ -249,9 +249,10 @@ ShardCallHeader Batch::HeaderOf(const CallWriter::Call& call, Duration remaining
           .for_cache = (flags_ & ShardCallHeader::kForCache) != 0 ? 1U : 0U};
 }
 
-Bytes Batch::Encode(size_t number, Duration remaining, Duration patience) {
+Bytes Batch::Encode(size_t number, Duration remaining, Duration patience, uint16_t share_sent) {
   const Call& call = calls_[number];
   *messages_.as<ShardCallHeader>(call.start) = HeaderOf(call, remaining, patience);
+  messages_.as<ShardCallHeader>(call.start)->share_sent = share_sent;
   return messages_.Share(call.start, call.message_bytes());
 }
 

@@ -61,7 +61,7 @@ class Batch : public std::enable_shared_from_this<Batch> {
   uint32_t ShardOf(size_t call) const { return calls_[call].shard; }  // kAnyShard for a router
   size_t RowBytesOf(size_t call) const { return calls_[call].row_bytes; }
   // What it returned earlier for that call changes too.
-  Bytes Encode(size_t call, Duration remaining, Duration patience);
+  Bytes Encode(size_t call, Duration remaining, Duration patience, uint16_t share_sent = 0);
   // A call for no rows, whose reply shows whether the version is current. It is not one of the batch's calls.
   Bytes EncodeQuestion(uint32_t shard, Duration remaining, Duration patience) const;
   // Checks that it is the whole reply to that call. Unless it says "superseded", keeps it, in place of any

@@ -130,6 +130,7 @@ PendingLookup RelayedLookup(const ShardCall& call, Time arrived) {
   lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
   lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
   lookup.patience = header.patience_us * 1us;
+  lookup.share_sent = DecodeShare(header.share_sent);
   return lookup;
 }
 
@@ -141,7 +142,11 @@ Bytes WithRemainingTime(ByteSpan call, Duration remaining) {
 }
 
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,
-                          uint32_t grace_ms) {
+                          uint32_t grace_ms, const ThreadLoad& load) {
+  const bool is_for_load = answer.status().code() == Code::kDeadlineExceeded &&
+                           answer.status().reason() == Reason::kNone && DecodeShare(load.advice.share) < 1;
+  if (is_for_load && call.share_sent != 0)
+    return ShardReplyHeader::LateReply(call, load.advice.queue_us * 1us, load.advice);
   if (!answer.status().ok()) {
     const auto* superseded = dynamic_cast<const Superseded*>(&answer);
     if (superseded == nullptr) return answer.status();
@@ -156,6 +161,8 @@ Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uin
                answer.CopyTo(reply.span().subspan(sizeof header, answer.row_bytes()),
                              {reply.as<RowStatus>(sizeof header + answer.row_bytes()), call.id_count}));
   header.grace_ms = grace_ms;
+  header.crowded = load.crowded ? 1 : 0;
+  header.advice = load.advice;
   return std::move(reply).Freeze();
 }
 

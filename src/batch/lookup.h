@@ -96,6 +96,7 @@ struct PendingLookup {
   AnswerMemory* memory = nullptr;  // optional
   uint64_t caller = 0;             // callers take turns
   Duration patience{};             // how long it may wait for company while the engine is idle
+  double share_sent = 1;           // of such lookups, by its client at the time
   size_t admitted_bytes = 0;       // what it counts for in the engine's limit, until that is released
   size_t waived_bytes = 0;         // what it counted for, if it has ceased to because it only waited
 };
@@ -132,7 +133,7 @@ Bytes WithRemainingTime(ByteSpan call, Duration remaining);
 
 // A router's reply to the call, or the answer's failure.
 Result<Bytes> EncodeReply(const ShardCallHeader& call, const Answer& answer, uint64_t newest_version,
-                          uint32_t grace_ms = 0);
+                          uint32_t grace_ms = 0, const ThreadLoad& load = {});
 
 AnswerPtr FailedAnswer(Status failure);
 // For a relayed lookup whose caller must read `newest` or a later version. EncodeReply() tells it so.

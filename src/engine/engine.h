@@ -79,6 +79,8 @@ class Engine final : private BatchRunner::Host,
   // Whether a lookup has lately been refused for overload.
   bool IsOverloaded(Time now) const;
   // A router counts here the calls that it has yet to answer.
+  // For a router's replies.
+  ThreadLoad load() { return drivers_ ? drivers_->timetable().load() : ThreadLoad(); }
   std::atomic<size_t>& open_calls() { return drivers_ ? drivers_->timetable().open_calls : open_calls_; }
   const std::vector<EventLoop*>& loops() const { return loops_; }
   // If so, the calling thread must not destroy it.

@@ -17,6 +17,13 @@ struct Timetable {
   std::atomic<bool> last_was_merged = false;
   std::atomic<Time> last_refusal = Time::min();
   std::atomic<size_t> open_calls = 0;  // that a router has yet to answer
+  // For a router's callers.
+  std::atomic<Advice> advice;
+  std::atomic<bool> is_crowded = false;  // it is the router that lacks room, and not its nodes
+
+  ThreadLoad load() const {
+    return {is_crowded.load(std::memory_order_relaxed), advice.load(std::memory_order_relaxed)};
+  }
 };
 
 // 1. A quiet reader's lookup leaves at once. Any other waits for company: a router's for as long as its

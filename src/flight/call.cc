@@ -60,10 +60,7 @@ Call::Pick Call::Choose(Time now) {
     // However healthy it is, one that has refused would most likely do so again.
     const Standing rank =
         (ever_refused_by_ & Bit(slot)) != 0 ? std::max(standing, Standing::kSilent) : standing;
-    const bool is_better =
-        rank < best.standing || (rank == Standing::kLeft && best.standing == rank &&
-                                 contacts[peer].left_until < contacts[choices_[*best.slot]].left_until);
-    if ((tried & Bit(slot)) == 0 && !would_send_a_part && is_better) best = {slot, rank};
+    if ((tried & Bit(slot)) == 0 && !would_send_a_part && rank < best.standing) best = {slot, rank};
     return standing;
   };
 
@@ -75,6 +72,11 @@ Call::Pick Call::Choose(Time now) {
         awaited_ != 0 && contacts[choices_[slot]].Silence(now) > flight_.deadline() - started_;
     is_stranded_ &= standing > (asked_ == 0 ? Standing::kLacking : Standing::kLate) || is_stalled ||
                     (lacked_by_ & Bit(slot)) != 0;
+  }
+  if (best.standing == Standing::kTrusted && flight_.ShouldSpreadFrom(choices_[*best.slot])) {
+    const uint32_t first = *best.slot;
+    best.slot =
+        first + contacts.DrawTrusted(choices_.usual.subspan(first), (tried | ever_refused_by_) >> first, now);
   }
   const bool next_would_fail =
       asked_ != 0 && (best.standing == Standing::kLacking || best.standing == Standing::kUnhealthy);
@@ -94,14 +96,18 @@ void Call::MoveOn(Time now) {
   const bool is_patient = outwaits_cut_ || AwaitsAFirstDial();
   if (now >= give_up_at_ && !is_patient && (!next.slot || HaveAllRefused())) return End(State::kFailed);
   if (std::exchange(must_pay_, false) && part_.empty()) {
-    if (!next.slot || !context.defences ||
-        !context.hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now))
-      return End(State::kFailed);
+    if (!next.slot || !context.defences || !PayForHedge(now)) return End(State::kFailed);
     context.counters.hedges.Add();
   }
   if (next.slot && !(flight_.gives_way() && IsLongLost(now))) return SendTo(*next.slot, now);
   if (rests_until_ == Time()) rests_until_ = now + tuning::kRetryInterval;
   act_at_ = next.slot ? now : std::min(rests_until_, now < give_up_at_ ? give_up_at_ : kNever);
+}
+
+// While lookups are held back, a hedge would only take the place of one.
+bool Call::PayForHedge(Time now) {
+  return DecodeShare(flight_.share_sent()) == 1 &&
+         flight_.context().hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now);
 }
 
 Time Call::HedgeAt() const {
@@ -130,8 +136,7 @@ void Call::Hedge(Time now) {
     if (now - std::max(sent, contact.heard_at) >= tuning::kSilence / 2) context.contacts.Probe(peer, now);
   }
   const Pick next = Choose(now);
-  if (next.slot &&
-      (are_all_broken || context.hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now))) {
+  if (next.slot && (are_all_broken || PayForHedge(now))) {
     context.counters.hedges.Add();
     return SendTo(*next.slot, now);
   }
@@ -146,7 +151,7 @@ void Call::SendTo(uint32_t slot, Time now) {
   const bool is_to_a_router = is_routed() || slot >= choices_.usual.size();
   const Duration time = flight_.TimeFor(is_to_a_router, now);
   // The first may still be in a link's queue.
-  message_ = message_.empty() ? flight_.rows().Encode(number_, time, flight_.patience())
+  message_ = message_.empty() ? flight_.rows().Encode(number_, time, flight_.patience(), flight_.share_sent())
                               : WithRemainingTime(message_, time);
   wait_ = {.kind = is_to_a_router ? PeerKind::kRouter : PeerKind::kNode,
            .bytes = reply_bytes,
@@ -160,10 +165,16 @@ void Call::SendTo(uint32_t slot, Time now) {
     const Contacts::Contact& contact = context.contacts[peer];
     if (!contact.attempts.empty() && contact.attempts.back().sent == now)
       wait_.bytes += contact.attempts.back().bytes;
-    if (now - contact.heard_at < tuning::kSilence) wait_.queued = contact.queued;
-    context.contacts.Send(
-        peer, {.asker = this, .slot = slot, .is_owed_rows = flight_.is_owed_rows(), .bytes = wait_.bytes},
-        message_, reply_bytes, now);
+    wait_.queue = contact.queue;
+    context.contacts.Send(peer,
+                          {.asker = this,
+                           .slot = slot,
+                           .is_owed_rows = flight_.is_owed_rows(),
+                           .bytes = wait_.bytes,
+                           .shard = is_to_a_router ? kAnyShard : shard_,
+                           .started = flight_.started(),
+                           .time = flight_.time()},
+                          message_, reply_bytes, now);
   }
   rests_until_ = {};
   act_at_ = HedgeAt();
@@ -221,8 +232,8 @@ void Call::SettleForPart() {
 
 void Call::End(State state) {
   if (state == State::kFailed) refusal_ = WhyUnanswered();
-  Abandon();
   state_ = state;
+  Abandon();
   act_at_ = kNever;
   part_ = {};
   flight_.OnCallEnded(number_, state == State::kAnswered);
@@ -231,7 +242,7 @@ void Call::End(State state) {
 void Call::Abandon() {
   for (; awaited_ != 0; awaited_ &= awaited_ - 1) {
     if (const PeerId peer = choices_[std::countr_zero(awaited_)]; peer != kSelf)
-      flight_.context().contacts.Abandon(peer, *this);
+      flight_.context().contacts.Abandon(peer, *this, is_answered());
   }
 }
 

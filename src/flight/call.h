@@ -76,6 +76,7 @@ class Call final : public Asker {
   void MoveOn(Time now);
   void Hedge(Time now);
   void SendTo(uint32_t slot, Time now);
+  bool PayForHedge(Time now);
   Time HedgeAt() const;
   void OnRefused(uint32_t slot, const Status& why);
   void KeepPart(const ShardReplyHeader& header, Bytes reply);

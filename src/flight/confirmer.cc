@@ -72,7 +72,7 @@ void Confirmer::AskTheNext(Time now) {
     }
     if (standing == Standing::kClosed && closed.size() < Choices::kMostLastResorts) closed.push_back(peer);
     awaits_a_dial |= context.dialling.FirstDialledAt(peer) != kNever;
-    return best_standing > Standing::kLeft;
+    return best_standing != Standing::kTrusted;
   });
   if (best_standing >= Standing::kSilent) context.dialling.NeedOneOf(closed, now);
   const bool has_time = now < give_up_at_ || (awaits_a_dial && flight_.awaits_first_dials());
@@ -92,7 +92,7 @@ void Confirmer::AskAllWhoMayKnowBetter(Time now) {
   for (const Question& question : questions_) {
     const Standing standing = contacts.StandingOf(question.peer, now);
     is_hopeful_ |= question.is_open && standing < Standing::kSilent;
-    awaited += question.is_open && standing <= Standing::kLeft ? 1 : 0;
+    awaited += question.is_open && standing == Standing::kTrusted ? 1 : 0;
   }
   context.paths.ForEachServer(flight_.ranking(), flight_.lane(), now, [&](PeerId peer, uint32_t shard) {
     if ((shard == kAnyShard && flight_.skips_routers()) || HasAsked(peer)) return true;
@@ -107,7 +107,7 @@ void Confirmer::AskAllWhoMayKnowBetter(Time now) {
         return true;
     }
     is_hopeful_ = true;
-    if (standing > Standing::kLeft || awaited++ < tuning::kOpinionsAtOnce) Ask(peer, shard, now);
+    if (standing != Standing::kTrusted || awaited++ < tuning::kOpinionsAtOnce) Ask(peer, shard, now);
     return true;
   });
   is_hopeful_ |= awaits_a_new_server_;

@@ -1,11 +1,15 @@
 #include "flight/contacts.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "model/refusals.h"
 
 namespace sheaf {
 namespace {
+
+constexpr std::string_view kLateAtNode = "the deadline passed before the node read the call";
+constexpr std::string_view kLateAtRouter = "the deadline passed, since it or its nodes are overloaded";
 
 // As much of it as the reply has. Its asker checks it.
 ShardReplyHeader PeekAtHeader(const Frame& reply) {
@@ -47,12 +51,12 @@ Standing Contacts::StandingOf(PeerId peer, Time now) const {
   if (contact.says_unhealthy()) return Standing::kUnhealthy;
   if (now < contact.lacks_until) return Standing::kLacking;
   if (is_late || contact.has_lapsed || contact.said != Health::kServing) return Standing::kLate;
-  return now < contact.left_until ? Standing::kLeft : Standing::kTrusted;
+  return Standing::kTrusted;
 }
 
 Standing Contacts::Consider(PeerId peer, Time now) {
   const Standing standing = StandingOf(peer, now);
-  if (standing <= Standing::kLeft) return standing;
+  if (standing == Standing::kTrusted) return standing;
   Contact& contact = contacts_[peer];
   const bool is_avoided = contact.has_lapsed || contact.said != Health::kServing;
   if (contact.is_open && is_avoided && contact.attempts.empty() && now >= contact.probe_at) {
@@ -60,6 +64,28 @@ Standing Contacts::Consider(PeerId peer, Time now) {
     Probe(peer, now);
   }
   return standing;
+}
+
+size_t Contacts::DrawTrusted(std::span<const PeerId> peers, uint64_t left_out, Time now) {
+  size_t drawn = 0;
+  double sum = 0;
+  for (size_t i = 0; i < peers.size(); ++i) {
+    if ((left_out >> i & 1) != 0 || Consider(peers[i], now) != Standing::kTrusted) continue;
+    const double weight = 1 / Seconds(tuning::kQueueThatHalves + contacts_[peers[i]].queue);
+    sum += weight;
+    if (random_.Fraction() * sum < weight) drawn = i;
+  }
+  return drawn;
+}
+
+bool Contacts::AreJammed(std::span<const PeerId> peers, Time by, Time now) const {
+  bool is_one_busy = false;
+  for (const PeerId peer : peers) {
+    const Contact& contact = contacts_[peer];
+    if (contact.is_open && (contact.attempts.empty() || contact.attempts.front().sent > by)) return false;
+    is_one_busy |= now < contact.busy_until;
+  }
+  return is_one_busy && defences_;
 }
 
 void Contacts::Probe(PeerId peer, Time now) {
@@ -83,11 +109,12 @@ const Contacts::Attempt& Contacts::AttemptOf(PeerId peer, const Asker& asker) co
   return *std::ranges::find(contacts_[peer].attempts, &asker, &Attempt::asker);
 }
 
-void Contacts::Abandon(PeerId peer, const Asker& asker) {
+void Contacts::Abandon(PeerId peer, const Asker& asker, bool is_outrun) {
   Contact& contact = contacts_[peer];
   const auto attempt = std::ranges::find(contact.attempts, &asker, &Attempt::asker);
   if (attempt == contact.attempts.end()) return;  // memory ran out as it was sent
   attempt->asker = nullptr;
+  attempt->is_outrun = is_outrun;
   ++contact.abandoned;
   has_concern_ = true;
   transport_.Forget(peer, attempt->number);
@@ -119,14 +146,21 @@ void Contacts::OnReply(PeerId peer, Frame reply, Time now) {
   if (found == contact.attempts.end()) return;
   const Attempt attempt = *found;
   contact.attempts.erase(found);
-  Learn(peer, attempt, reply, now);
+  const ShardReplyHeader header = PeekAtHeader(reply);
+  if (reply.header.code == Code::kOk) LearnOfLoad(contact, attempt, header, now);
+  if ((header.flags & ShardReplyHeader::kLate) != 0) {
+    reply.header.code = Code::kDeadlineExceeded;
+    reply.payload = Bytes::Copy(AsBytes(contact.kind == PeerKind::kNode ? kLateAtNode : kLateAtRouter));
+  }
+  Learn(peer, attempt, reply, header, now);
   if (attempt.asker != nullptr) return attempt.asker->OnReply(attempt.slot, peer, std::move(reply), now);
   --contact.abandoned;
 }
 
-void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, Time now) {
+void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, const ShardReplyHeader& header,
+                     Time now) {
   Contact& contact = contacts_[peer];
-  const Duration gap = now - std::exchange(contact.heard_at, now);
+  contact.heard_at = now;
   contact.said = reply.health;
   if (reply.health == Health::kOverloaded) contact.busy_until = now + (2 * tuning::kSilence);
   if (attempt.is_probe) {
@@ -135,34 +169,64 @@ void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, Ti
   }
 
   const Code code = reply.header.code;
-  const ShardReplyHeader header = PeekAtHeader(reply);
   const Duration latency = now - attempt.sent;
   if (code != Code::kOk || attempt.asker == nullptr)
     remarks_[peer] = Remark::Of(reply.status(), reply.payload, latency, now);
+  const bool is_too_late = code == Code::kDeadlineExceeded
+                               ? reply.reason == Reason::kNone
+                               : code == Code::kOk && now > attempt.started + attempt.time;
+  if (is_too_late && attempt.time != 0ns && !attempt.is_outrun)
+    pacing_.OnMissed(attempt.started, attempt.time, now);
   if (ShowsALack(reply, header)) {
     if (attempt.is_owed_rows) contact.lacks_until = now + tuning::kLackLasts;
     return;
   }
   // A router that runs out of time may have waited for a shard, and not in its own queue.
-  const bool came_through_queue = code == Code::kOk || code == Code::kOverloaded ||
-                                  (code == Code::kDeadlineExceeded && contact.kind == PeerKind::kNode);
+  const bool came_through_queue =
+      code == Code::kOk || code == Code::kOverloaded ||
+      (code == Code::kDeadlineExceeded &&
+       (contact.kind == PeerKind::kNode || (header.flags & ShardReplyHeader::kLate) != 0));
   if (came_through_queue) contact.busy_until = std::max(contact.busy_until, now + (2 * latency));
   if (code == Code::kDeadlineExceeded) NoteLapse(peer, now);
   if (code != Code::kOk) return;
 
-  contact.queued = header.waited_us * 1us;
   if (contact.kind == PeerKind::kNode) contact.lacks_until = {};  // a router may still lack other shards
   // One that has little to do, and yet was outrun, may be starved of its processor.
   const bool was_only_busy = header.crowded != 0 || attempt.asker != nullptr;
-  if (now - (was_only_busy ? contact.queued : 0ns) <= attempt.late_at) {
+  if (now - (was_only_busy ? header.waited_us * 1us : 0ns) <= attempt.late_at) {
     contact.has_lapsed = false;
     if (contact.said == Health::kServing) contact.probes.Reset();
   }
   if (attempt.asker != nullptr)
     hedging_.OnAnswered(contact.kind, attempt.bytes, std::min(latency, 2 * (attempt.late_at - attempt.sent)));
-  if (header.crowded != 0 && random_.Fraction() * Seconds(tuning::kMeanTimeToLeave) < Seconds(gap)) {
-    contact.left_until =
-        now + std::chrono::duration_cast<Duration>(tuning::kLeastTimeAway * (1 + random_.Fraction()));
+}
+
+void Contacts::LearnOfLoad(Contact& contact, const Attempt& attempt, const ShardReplyHeader& header,
+                           Time now) {
+  if (attempt.is_probe || (header.flags & ShardReplyHeader::kSuperseded) != 0) return;
+  contact.queue = header.advice.queue_us * 1us;
+  if (header.crowded != 0 && (!contact.is_crowded || now >= contact.crowded_until)) {
+    contact.crowded_until = now + std::chrono::duration_cast<Duration>(tuning::kMeanTimeSpread *
+                                                                       -std::log1p(-random_.Fraction()));
+  }
+  contact.is_crowded = header.crowded != 0 || now < contact.crowded_until;
+  pacing_.Hear(attempt.shard, header.advice, now);
+  if (contact.kind == PeerKind::kRouter && attempt.time != 0ns) JudgeRouters(attempt, header, now);
+}
+
+// Two slow replies make a detour, if the second was asked for after the first came. A pause gives only one.
+void Contacts::JudgeRouters(const Attempt& attempt, const ShardReplyHeader& header, Time now) {
+  if (attempt.sent < detour_until_ || (router_slow_at_ != kNever && attempt.sent < router_slow_at_)) return;
+  const Duration own_delay = (header.flags & ShardReplyHeader::kLate) != 0
+                                 ? header.waited_us * 1us
+                                 : now - attempt.sent - (header.router.called_us * 1us);
+  if (own_delay * tuning::kTimePerRouter <= attempt.time && header.crowded == 0) {
+    router_slow_at_ = kNever;
+  } else if (std::exchange(router_slow_at_, now) != kNever) {
+    if (now > detour_until_ + tuning::kLongestDetour) detour_ = {};
+    detour_ = std::clamp(4 * detour_, tuning::kShortestDetour, tuning::kLongestDetour);
+    pacing_.Hear(kAnyShard, {}, now);
+    detour_until_ = now + std::chrono::duration_cast<Duration>(detour_ * (1 + random_.Fraction()));
   }
 }
 

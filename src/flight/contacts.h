@@ -6,6 +6,7 @@
 #include "base/cpu.h"
 #include "base/random.h"
 #include "flight/hedging.h"
+#include "flight/pacing.h"
 #include "flight/remark.h"
 #include "net/backoff.h"
 #include "wire/transport.h"
@@ -15,7 +16,6 @@ namespace sheaf {
 // From best to worst.
 enum class Standing : uint8_t {
   kTrusted,
-  kLeft,       // it said that it is crowded
   kLate,       // with a call, now or lately; or it says that it is overloaded
   kLacking,    // it lately could not give rows that it should have
   kUnhealthy,  // it says that it is behind or cut off
@@ -42,7 +42,12 @@ class Contacts {
     uint32_t slot = 0;
     bool is_owed_rows = false;  // its version is not on its way out, so lacking it is the server's fault
     bool is_probe = false;
-    size_t bytes = 0;  // as in Hedging::Wait
+    bool is_outrun = false;  // another server's reply has done instead
+    size_t bytes = 0;        // as in Hedging::Wait
+    uint32_t shard = 0;
+    // Its flight's, if a lookup waits for it.
+    Time started;
+    Duration time{};
     // Set by Send().
     uint64_t number = 0;
     Time sent;
@@ -56,11 +61,12 @@ class Contacts {
     Health said = Health::kServing;
     uint32_t abandoned = 0;
     std::vector<Attempt> attempts;  // oldest first
-    Time left_until;
+    bool is_crowded = false;        // or was until lately
+    Time crowded_until;
     Time lacks_until;
     Time heard_at;  // or when it was opened; of a closed one, when it last was of use
     Time busy_until;
-    Duration queued{};  // its last call
+    Duration queue{};  // as it last said
     Time probe_at;
     Backoff probes;
 
@@ -80,8 +86,8 @@ class Contacts {
   };
 
   // Without `defences`, every open server is trusted.
-  Contacts(Transport& transport, Hedging& hedging, bool defences, uint64_t seed)
-      : transport_(transport), hedging_(hedging), defences_(defences), random_(seed) {}
+  Contacts(Transport& transport, Hedging& hedging, Pacing& pacing, bool defences, uint64_t seed)
+      : transport_(transport), hedging_(hedging), pacing_(pacing), defences_(defences), random_(seed) {}
 
   void Resize(size_t peers);
   size_t size() const { return contacts_.size(); }
@@ -91,13 +97,19 @@ class Contacts {
   Standing StandingOf(PeerId peer, Time now) const;
   // The same, for a server that would be called if it were trusted. So it may be sent a probe.
   Standing Consider(PeerId peer, Time now);
+  // One of the trusted, of which the first must be one. Those with shorter queues are likelier.
+  size_t DrawTrusted(std::span<const PeerId> peers, uint64_t left_out, Time now);
+  // Whether each owes a reply from before `by`, and that is for a queue.
+  bool AreJammed(std::span<const PeerId> peers, Time by, Time now) const;
+  // Whether routers have lately been slow by their own fault, and not by their shards'.
+  bool AreRoutersSlow(Time now) const { return now < detour_until_; }
   // Unless it owes one.
   void Probe(PeerId peer, Time now);
 
   // To an open server. The asker must stay in place until it is told the outcome, or abandons the attempt.
   void Send(PeerId peer, Attempt attempt, const Bytes& call, size_t reply_bytes, Time now);
   const Attempt& AttemptOf(PeerId peer, const Asker& asker) const;
-  void Abandon(PeerId peer, const Asker& asker);
+  void Abandon(PeerId peer, const Asker& asker, bool is_outrun = false);
   // It is late with a call, or has failed one.
   void NoteLapse(PeerId peer, Time now);
 
@@ -109,13 +121,20 @@ class Contacts {
   bool TakeConcern() { return std::exchange(has_concern_, false); }
 
  private:
-  void Learn(PeerId peer, const Attempt& attempt, const Frame& reply, Time now);
+  void Learn(PeerId peer, const Attempt& attempt, const Frame& reply, const ShardReplyHeader& header,
+             Time now);
+  void LearnOfLoad(Contact& contact, const Attempt& attempt, const ShardReplyHeader& header, Time now);
+  void JudgeRouters(const Attempt& attempt, const ShardReplyHeader& header, Time now);
 
   Transport& transport_;
   Hedging& hedging_;
+  Pacing& pacing_;
   const bool defences_;
   bool has_concern_ = false;
   uint64_t attempts_made_ = 0;
+  Time router_slow_at_ = kNever;  // unless one has been prompt since
+  Duration detour_{};
+  Time detour_until_;
   std::vector<Contact> contacts_;  // by PeerId
   std::vector<Remark> remarks_;    // likewise
   Random random_;

@@ -34,7 +34,9 @@ Status OutageFor(const PendingLookup& lookup, const Status& outage) {
 
 Dispatcher::Dispatcher(Transport& transport, const Shared& shared, const Options& options)
     : host_(shared.host),
-      contacts_(transport, hedging_, options.defences, options.seed),
+      timetable_(shared.timetable),
+      pacing_(options.seed + 2),
+      contacts_(transport, hedging_, pacing_, options.defences, options.seed),
       dialling_(transport, contacts_, options.room, options.seed + 1),
       paths_(contacts_, dialling_, options.paths),
       admission_(shared.timetable, shared.budget),
@@ -42,6 +44,7 @@ Dispatcher::Dispatcher(Transport& transport, const Shared& shared, const Options
                .dialling = dialling_,
                .paths = paths_,
                .hedging = hedging_,
+               .pacing = pacing_,
                .admission = admission_,
                .vain_questions = vain_questions_,
                .views = shared.views,
@@ -100,12 +103,12 @@ void Dispatcher::Advance(Time now, Time seen_until) {
 
 void Dispatcher::Depart(Time now) {
   for (;;) {
-    while (!again_.empty()) Start(std::exchange(again_, {}), now);
+    while (!again_.empty()) Start(std::exchange(again_, {}), /*are_new=*/false, now);
     const size_t answers = answered_.size();
     Lookups departing = admission_.TakeDeparting(flights_.size(), now, answered_);
     if (answered_.size() > answers) context_.counters.refused.Add(answered_.size() - answers);
     if (departing.empty()) return dialling_.WatchTheLate(now);
-    Start(std::move(departing), now);
+    Start(std::move(departing), /*are_new=*/true, now);
   }
 }
 
@@ -120,11 +123,41 @@ AnswerPtr Dispatcher::RefusalOf(const PendingLookup& lookup, bool has_version, T
                             DurationText(now - lookup.arrived), " in this process"));
 }
 
-void Dispatcher::Start(Lookups lookups, Time now) {
+// A router's caller has already decided to send its lookup, so it is only told what share to send next.
+void Dispatcher::Advise(const PendingLookup& lookup, Time now) {
+  if (lookup.request.ids.empty() || lookup.relays_fill) return;
+  const Duration unwanted_wait = std::max<Duration>(now - lookup.arrived - (2 * lookup.patience), 0ns);
+  const Advice own =
+      governor_.OnCall(now, unwanted_wait,
+                       {.id_count = static_cast<uint32_t>(lookup.request.ids.size()),
+                        .remaining_us = static_cast<uint32_t>((lookup.deadline - lookup.arrived) / 1us),
+                        .share_sent = EncodeShare(lookup.share_sent)});
+  Advice nodes = pacing_.LeastAdvice(now);
+  nodes.queue_us = own.queue_us;
+  timetable_.advice.store(DecodeShare(nodes.share) < DecodeShare(own.share) ? nodes : own,
+                          std::memory_order_relaxed);
+  timetable_.is_crowded.store(DecodeShare(own.share) < 1 && DecodeShare(nodes.share) == 1,
+                              std::memory_order_relaxed);
+}
+
+AnswerPtr Dispatcher::HoldBack(PendingLookup& lookup, Time now) {
+  if (lookup.relayed || lookup.request.ids.empty() || !context_.defences) return nullptr;
+  const Duration time = lookup.deadline - lookup.arrived;
+  lookup.share_sent = pacing_.ShareFor(time, now);
+  if (pacing_.Admits(time, now)) return nullptr;
+  context_.counters.refused.Add();
+  return FailedAnswer(
+      {Code::kOverloaded, "the cluster is overloaded, so this process holds back some lookups"});
+}
+
+void Dispatcher::Start(Lookups lookups, bool are_new, Time now) {
   Flights fresh;
   for (PendingLookup& lookup : lookups) {
     const VersionPtr version = paths_.routes().VersionFor(lookup);
-    if (AnswerPtr refusal = RefusalOf(lookup, version != nullptr, now)) {
+    if (are_new && lookup.relayed) Advise(lookup, now);
+    AnswerPtr refusal = RefusalOf(lookup, version != nullptr, now);
+    if (!refusal && are_new && version) refusal = HoldBack(lookup, now);
+    if (refusal) {
       answered_.push_back({std::move(lookup), std::move(refusal)});
     } else if (version) {
       Board(fresh, *version, lookup, now);

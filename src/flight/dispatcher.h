@@ -9,10 +9,11 @@
 #include "flight/admission.h"
 #include "flight/flight.h"
 #include "flight/parked_lookups.h"
+#include "model/governor.h"
 
 namespace sheaf {
 
-//   Add() -> Admission -> Flight -> Call -> Contacts -> Transport ... -> HandOver()
+//   Add() -> Admission -> Pacing -> Flight -> Call -> Contacts -> Transport ... -> HandOver()
 //              `-> ParkedLookups, while the view lacks its version
 //
 // Its owner passes on what happens, and then ends the turn:
@@ -94,7 +95,11 @@ class Dispatcher {
  private:
   using Flights = std::list<Flight>;
 
-  void Start(Lookups lookups, Time now);
+  // Only new ones may be held back.
+  void Start(Lookups lookups, bool are_new, Time now);
+  void Advise(const PendingLookup& lookup, Time now);
+  // Null unless the cluster has no room for it.
+  AnswerPtr HoldBack(PendingLookup& lookup, Time now);
   // Why the lookup cannot start, or null.
   AnswerPtr RefusalOf(const PendingLookup& lookup, bool has_version, Time now) const;
   void Board(Flights& fresh, const VersionRoutes& version, PendingLookup& lookup, Time now);
@@ -103,7 +108,10 @@ class Dispatcher {
   void FailIfOutOfMemory(Flight& flight, const Work& work);
 
   Host& host_;
+  Timetable& timetable_;
   Hedging hedging_;
+  Pacing pacing_;
+  Governor governor_;  // a router's
   Contacts contacts_;
   Dialling dialling_;
   Paths paths_;

@@ -55,6 +55,7 @@ const Flight::Rider& Flight::Board(PendingLookup& lookup) {
   Rider& rider = riders_.emplace_back(std::move(lookup), members_);
   lookup.done = nullptr;
   ++aboard_;
+  context_.pacing.Add();
   // A node that is cut off can bring a discarded version back into the view, sooner than the lease notices.
   rider.lookup.if_retained |= version().manifest().held;
   need_ = std::max(need_, context_.views.currency().NeedOf(rider.lookup));
@@ -67,6 +68,10 @@ const Flight::Rider& Flight::Board(PendingLookup& lookup) {
 
 void Flight::Launch(Duration patience, Time now) {
   started_ = now;
+  if ((flags_ & ShardCallHeader::kForCache) == 0) time_ = earliest_deadline_ - now;
+  double demand = 0;
+  for (const Rider& rider : riders_) demand += 1 / rider.lookup.share_sent;
+  share_sent_ = EncodeShare(static_cast<double>(riders_.size()) / demand);
   patience_ = std::clamp<Duration>((earliest_deadline_ - now) / tuning::kTimePerPatience, 0ns, patience);
   const Routes& routes = context_.paths.routes();
   is_owed_rows_ = version().number() >= routes.warm.number && !version().manifest().held;
@@ -89,7 +94,7 @@ void Flight::Launch(Duration patience, Time now) {
 
 // As many as keep the bytes awaited within a bound. Routers' go first, since they take longest.
 void Flight::StartCalls(Time now) {
-  if (calls_started_ == calls_.size()) return;
+  if (calls_started_ == calls_.size() || MustHoldBack(now)) return;
   // One word is enough. Otherwise a large lookup would never end while versions come faster than its rows.
   if (word_ == Word::kGiven) batch_->StopAskingIfCurrent();
   for (const bool routed : {true, false}) {
@@ -102,6 +107,21 @@ void Flight::StartCalls(Time now) {
       call.Start(now);
     }
   }
+}
+
+// An overload's first replies sit in its queues, and until they come a reader would only make those longer.
+bool Flight::MustHoldBack(Time now) const {
+  if (calls_started_ > 0 || time_ == 0ns || allows_partial()) return false;
+  return std::ranges::any_of(calls_, [&](const Call& call) {
+    return context_.contacts.AreJammed(call.choices().usual, now - (time_ / 2), now);
+  });
+}
+
+// Other zones cost money, so it takes a queue to leave one's own.
+bool Flight::ShouldSpreadFrom(PeerId peer) const {
+  const Contacts::Contact& contact = context_.contacts[peer];
+  return contact.is_crowded && context_.defences &&
+         (contact.queue > tuning::kSoonestHedge || !context_.paths.IsInOwnZone(peer));
 }
 
 Time Flight::GiveUpAt(Time now) const {
@@ -238,6 +258,7 @@ void Flight::Advance(Time now, Answers& answered) {
     if (now < latest_deadline_) StartCalls(now);
     SeekWord(now);
   }
+  if (HasGoneWell() && !calls_.empty() && time_ != 0ns) context_.pacing.OnAnswered(started_, time_, now);
   has_news_ = false;
   for (Rider& rider : riders_) {
     if (!rider.lookup.done) continue;
@@ -377,6 +398,7 @@ void Flight::Give(Rider& rider, AnswerPtr answer, Time now, Answers& answered) {
   answered.emplace_back(std::move(lookup), std::move(answer), static_cast<uint32_t>(rider.member));
   lookup.done = nullptr;  // NOLINT(bugprone-use-after-move)
   --aboard_;
+  context_.pacing.Remove(1);
 }
 
 // A flight that waits only for servers that give no sign of life is no load, and a silent shard must not hold
@@ -408,6 +430,7 @@ void Flight::Schedule(Time now) {
       act_at_ = std::min(act_at_, DoubtEndsAt(rider.lookup.deadline));
   }
   for (const Call& call : calls_) act_at_ = std::min(act_at_, call.act_at());
+  if (calls_started_ == 0 && !calls_.empty()) act_at_ = std::min(act_at_, now + QuestionInterval());
   if (confirmer_) {
     act_at_ = std::min(act_at_, confirmer_->act_at());
   } else if (word_ == Word::kNone && (riders_.size() > 1 || allows_partial()) &&
@@ -423,7 +446,7 @@ Lookups Flight::TakeLookups() {
     if (rider.lookup.done) lookups.push_back(std::move(rider.lookup));
     rider.lookup.done = nullptr;
   }
-  aboard_ = 0;
+  context_.pacing.Remove(std::exchange(aboard_, 0));
   return lookups;
 }
 

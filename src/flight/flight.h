@@ -29,6 +29,7 @@ struct FlightContext {
   Dialling& dialling;
   Paths& paths;
   Hedging& hedging;
+  Pacing& pacing;
   Admission& admission;
   VainQuestions& vain_questions;
   ViewSource& views;
@@ -102,6 +103,9 @@ class Flight {
   Need need() const { return need_; }
   Word word() const { return word_; }
   Time started() const { return started_; }
+  // From then until its first deadline. None if no lookup waits for it.
+  Duration time() const { return time_; }
+  uint16_t share_sent() const { return share_sent_; }
   Time deadline() const { return latest_deadline_; }
   Time wanted_by(Time now) const { return earliest_deadline_ > now ? earliest_deadline_ : latest_deadline_; }
   Time half_answered_at() const { return half_answered_at_; }
@@ -112,6 +116,8 @@ class Flight {
   // Whether its calls end once their servers have long been lost, and not only at the deadline.
   bool gives_way() const { return allows_partial() || is_in_the_way_; }
   bool awaits_first_dials() const;
+  // Whether a call that would go to that server should draw among its shard's replicas.
+  bool ShouldSpreadFrom(PeerId peer) const;
   // For a call that has nowhere to go from `now`.
   Time GiveUpAt(Time now) const;
   Duration TimeFor(bool router, Time now) const;
@@ -132,6 +138,7 @@ class Flight {
   void HearNews(PeerId teller, const ShardReplyHeader& reply);
   void FetchViewOf(PeerId teller) const;
   void StartCalls(Time now);
+  bool MustHoldBack(Time now) const;
   bool HasGoneWell() const;
   bool MustStartAgain(Time now);
   void StartAgain(Answers& answered);
@@ -162,6 +169,8 @@ class Flight {
   size_t calls_started_ = 0;
   size_t calls_answered_ = 0;
   size_t bytes_awaited_ = 0;
+  uint16_t share_sent_ = 0;
+  Duration time_{};
   Duration patience_{};
   Time started_;
   Time earliest_deadline_ = kNever;

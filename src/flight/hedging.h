@@ -20,7 +20,7 @@ class Hedging {
     Time sent;
     Time wanted_by;
     Time half_answered_at = kNever;  // of its flight's other calls
-    Duration queued{};               // the server's last call, lately
+    Duration queue{};                // as the server last said
   };
 
   // A server that has taken longer is avoided.
@@ -39,7 +39,7 @@ class Hedging {
     const Duration delay =
         std::min(LateAfter(wait.kind, wait.bytes), std::max({tuning::kSoonestHedge, left * 2 / 5, ordinary}));
     const int factor = wait.half_answered_at == kNever ? 2 : 1;
-    return wait.sent + std::min((factor * delay) + wait.queued, tuning::kSilence / 2);
+    return wait.sent + std::min((factor * delay) + (wait.queue * 3 / 2), tuning::kSilence / 2);
   }
 
   // For a call that is one of `burst` made together. Thousands of readers may spend all their hedges at once,

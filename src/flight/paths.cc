@@ -141,13 +141,14 @@ BatchPath Paths::Choose(const Ranking& ranking, const ByGroup<Demand>& demand, b
     const bool pays =
         DirectCallsPay(plan, group == Group::kLaned, static_cast<double>(std::min(demand[group].ids, width)),
                        options_.row_weight * static_cast<double>(demand[group].row_bytes));
-    if (routers_serve && !pays) continue;
+    const bool detours = contacts_.AreRoutersSlow(now);
+    if (routers_serve && !pays && !detours) continue;
     Reach reach = Reach::kNow;
     if (group == Group::kLaned) {
       path.lane = ChooseLane(ranking, reach, now);
     } else {
       // A lookup of one ID is no reason to dial many shards.
-      if (!routers_serve || demand[group].ids >= width) Use(WideUse(plan), now);
+      if (!routers_serve || detours || demand[group].ids >= width) Use(WideUse(plan), now);
       if (routers_serve) reach = ReachOf(ranking, ShardsOf(plan, group, 0), now);
     }
     path.routed[group] = routers_serve && reach != Reach::kNow;

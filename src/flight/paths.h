@@ -60,6 +60,7 @@ class Ranking {
 
 // On the automatic path, a group of tables is called directly if its calls would be large and its shards are
 // in reach. Otherwise it goes to a router, where small calls merge. With no usable router, all is direct.
+// While routers are slow by their own fault, it makes a detour to the shards, once it has links to those.
 //
 // Waking a node costs more than reading a few rows. So quiet readers all prefer the same replica of a shard,
 // in their zone if they can, and differ in their second choice. Busy ones do so only for sparse tables. A
@@ -83,6 +84,9 @@ class Paths {
   std::shared_ptr<const Ranking> RankingOf(const VersionRoutes& version) const;
 
   BatchPath Choose(const Ranking& ranking, const ByGroup<Demand>& demand, bool skips_routers, Time now);
+  bool IsInOwnZone(PeerId peer) const {
+    return !options_.zone.empty() && dialling_.PeerAt(peer).info.zone == options_.zone;
+  }
   // Whether lookups should go by themselves, so that a router fails only those that need what it lacks.
   bool DoesARouterLackRows(Time now) const;
 

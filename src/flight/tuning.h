@@ -1,4 +1,5 @@
-// Every constant of the read policy. None is a setting. journal/flights.md says how they were chosen.
+// Every constant of the read policy. None is a setting. journal/flights.md and overload-rules.md say how they
+// were chosen.
 #pragma once
 
 #include <cstddef>
@@ -16,9 +17,14 @@ inline constexpr Duration kSilence = 250ms;
 inline constexpr Duration kLackLasts = 10s;
 // Bounds what can pile up behind one that does not read.
 inline constexpr size_t kMostAbandoned = 256;
-// Readers leave a crowded one by chance, since leaving together would swamp the next.
-inline constexpr Duration kMeanTimeToLeave = 500ms;
-inline constexpr Duration kLeastTimeAway = 3s;
+// Readers come back to one that was crowded at random times, since coming together would swamp it.
+inline constexpr Duration kMeanTimeSpread = 5s;
+// Meanwhile one with so long a queue gets half as many calls. Any less, and old news would steer them all.
+inline constexpr Duration kQueueThatHalves = 10ms;
+// Routers that themselves take one part in so many of a call's time are passed by, for ever longer.
+inline constexpr int kTimePerRouter = 3;
+inline constexpr Duration kShortestDetour = 2s;
+inline constexpr Duration kLongestDetour = 30s;
 
 // Links
 
@@ -66,6 +72,23 @@ inline constexpr int kGapPerPatience = 6;
 inline constexpr size_t kQuietFlights = 2;
 inline constexpr Duration kBoardingWindow = 1ms;
 inline constexpr size_t kFullFlightBytes = size_t{4} << 20;
+
+// Pacing
+
+inline constexpr double kLeastShare = 0.03;
+// A share that is not heard again doubles in so long, and so many refusals.
+inline constexpr Duration kShareDoublesIn = 500ms;
+inline constexpr double kRefusalsPerDoubling = 3;
+inline constexpr Duration kShareLasts = 3s;
+// A lookup is spared if it has so many times as long as those that are late.
+inline constexpr int kAmpleTime = 4;
+// A window begins after so many slow rounds in a row, over longer than a burst explains.
+inline constexpr uint32_t kSlowRounds = 2;
+inline constexpr Duration kLongestBurst = 100ms;
+inline constexpr double kWindowCut = 0.8;     // for each slow round
+inline constexpr double kWindowGrowth = 0.2;  // for each flight that is not slow
+inline constexpr Duration kWindowLasts = 1s;  // after its last cut
+inline constexpr int kLatencyMemory = 64;     // flights
 
 // Admission
 

@@ -37,6 +37,7 @@ class Governor {
     double demand = 0;
     uint64_t log_times = 0;  // the sum over the calls' times to their deadlines
     Duration waits{};
+    bool has_lull = false;  // A replica that gets only hedges sees nothing but bad moments.
   };
 
   void EndWindow(Time now, Time arrived);
@@ -45,11 +46,13 @@ class Governor {
   std::optional<Time> window_began_;
   Window window_;
   Time last_arrival_;  // of the call that ended the window before
+  Time last_served_;
   Rate demand_;
   Rate capacity_;
-  std::optional<double> limit_;  // in calls a second
+  std::optional<double> limit_;  // in IDs a second
+  double calm_s_ = 0;            // with no queue, since that was measured
   // Of the queue that stands now.
-  std::optional<Time> stood_since_;
+  uint32_t standing_windows_ = 0;
   double lowest_wait_s_ = 0;
 };
 

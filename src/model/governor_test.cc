@@ -69,5 +69,16 @@ TEST_F(GovernorTest, AnIdleNightDoesNotHideTheOverloadThatEndsIt) {
   EXPECT_LT(Run(4, 400ms).least_share, 0.5);
 }
 
+// It is called only while its siblings are in trouble, which then is its own too.
+TEST_F(GovernorTest, BadMomentsFarApartAreNoStandingQueue) {
+  for (int moment = 1; moment <= 30; ++moment) {
+    now_ += 200ms;
+    for (int i = 0; i < 8; ++i) {
+      const ShardCallHeader call{.remaining_us = kTime / 1us, .share_sent = EncodeShare(1)};
+      ASSERT_EQ(DecodeShare(governor_.OnCall(now_, 2ms + (moment * 300us), call).share), 1) << moment;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace sheaf

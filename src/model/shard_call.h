@@ -117,6 +117,12 @@ struct Advice {
   uint32_t queue_us = 0;        // how long calls have lately waited there
 };
 
+// What a reply says of the thread that made it.
+struct ThreadLoad {
+  bool crowded = false;
+  Advice advice;
+};
+
 // Whether a server under lease confirmed the version of a reply.
 enum class Confirmation : uint32_t {
   kByHealth = 0,  // from a shard node

@@ -23,7 +23,7 @@ Result<Bytes> ReplyTo(const ServedModel& model, ByteSpan payload, const Answer& 
   Engine& engine = model.engine;
   const uint64_t newest = std::max(engine.warm_version(), model.news.newest());
   const auto header = Load<ShardCallHeader>(payload.data());
-  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, newest, model.news.grace_ms()));
+  SHEAF_ASSIGN(Bytes reply, EncodeReply(header, answer, newest, model.news.grace_ms(), engine.load()));
   if ((header.flags & ShardCallHeader::kChecksums) == 0 || !answer.status().ok()) return reply;
   const std::shared_ptr<const View> view = engine.directory().view();
   const VersionView* version = view ? view->Find(header.number) : nullptr;

@@ -17,12 +17,6 @@
 
 namespace sheaf {
 
-// What a reply says of the thread that made it.
-struct ThreadLoad {
-  bool crowded = false;
-  Advice advice;
-};
-
 // Any thread may call. It takes no lock and asks no catalog: a copy's key names immutable content, so
 // whatever the store holds under the key is the right answer, whether or not this node has heard that it was
 // published. Only a caller whose rights leave out some models must wait until the node knows whose it is.

@@ -1,0 +1,86 @@
+#include "flight/pacing.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "flight/tuning.h"
+
+namespace sheaf {
+
+// A reader that sends little hears little, and must still find out that the overload has ended.
+double Pacing::Share::At(Time now) const {
+  if (now - heard_at > tuning::kShareLasts) return 1;
+  const double doublings = std::min(Seconds(now - heard_at) / Seconds(tuning::kShareDoublesIn),
+                                    refusals / tuning::kRefusalsPerDoubling);
+  return std::min(1.0, std::max(DecodeShare(advice.share), tuning::kLeastShare) * std::exp2(doublings));
+}
+
+// Whichever replica spoke last speaks for the shard, since the others' word is older.
+void Pacing::Keep(uint32_t shard, const Advice& advice, Time now) {
+  std::erase_if(shares_, [&](const Share& share) {
+    return share.shard == shard || now - share.heard_at > tuning::kShareLasts;
+  });
+  if (DecodeShare(advice.share) < 1) shares_.push_back({shard, advice, now});
+}
+
+double Pacing::ShareFor(Duration time, Time now) const {
+  double least = 1;
+  for (const Share& share : shares_) {
+    if (time <= share.advice.share_up_to_ms * 1ms) least = std::min(least, share.At(now));
+  }
+  return least;
+}
+
+Advice Pacing::LeastAdvice(Time now) const {
+  const auto least = std::ranges::min_element(shares_, {}, [&](const Share& share) { return share.At(now); });
+  if (least == shares_.end()) return {};
+  return {.share = EncodeShare(least->At(now)), .share_up_to_ms = least->advice.share_up_to_ms};
+}
+
+bool Pacing::HasWindow(Time now) const {
+  return now < cut_at_ + tuning::kWindowLasts + (tuning::kAmpleTime * slow_for_);
+}
+
+bool Pacing::Admits(Duration time, Time now) {
+  if (const double share = ShareFor(time, now); share < 1 && random_.Fraction() >= share) {
+    for (Share& each : shares_) ++each.refusals;
+    return false;
+  }
+  if (!HasWindow(now) || time > tuning::kAmpleTime * slow_for_) return true;
+  if (static_cast<double>(in_flight_) >= window_ || now < next_send_) return false;
+  if (window_ < 1)
+    next_send_ = now + std::chrono::duration_cast<Duration>(last_latency_ * ((1 / window_) - 1));
+  return true;
+}
+
+// A slow network is no queue, so a flight is slow once it has used half of the time that it usually has
+// spare.
+void Pacing::Judge(Time sent, Duration latency, Duration time, Time now) {
+  const bool has_window = HasWindow(now);
+  const bool has_ample_time = time > tuning::kAmpleTime * slow_for_;
+  if (has_ample_time && (has_window || now - last_slow_at_ < tuning::kLongestBurst) && 2 * latency < time)
+    return;
+  last_latency_ = std::min(latency, time);
+  if (!typical_) typical_ = last_latency_;
+  if (latency < (has_window ? *typical_ : time)) *typical_ += (latency - *typical_) / tuning::kLatencyMemory;
+
+  if (2 * latency < std::min(*typical_, time) + time) {
+    window_ += window_ < 1 ? tuning::kWindowGrowth / 4 : tuning::kWindowGrowth;
+    slow_rounds_ = 0;
+    return;
+  }
+  if (sent < last_slow_at_) return;
+  last_slow_at_ = now;
+  slow_for_ = time;
+  if (slow_rounds_++ == 0) first_slow_at_ = now;
+  if (!has_window) {
+    if (latency < time || slow_rounds_ < tuning::kSlowRounds || now - first_slow_at_ < tuning::kLongestBurst)
+      return;
+    window_ = HUGE_VAL;
+  }
+  window_ = std::max(tuning::kLeastShare,
+                     std::min(window_, static_cast<double>(in_flight_ + 2)) * tuning::kWindowCut);
+  cut_at_ = now;
+}
+
+}  // namespace sheaf

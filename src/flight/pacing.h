@@ -1,0 +1,77 @@
+// How many of one thread's lookups the cluster can take. It owns no socket, thread or clock.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/clock.h"
+#include "base/random.h"
+#include "model/shard_call.h"
+
+namespace sheaf {
+
+// No server can shed a whole lookup, and refusing a call costs it much of what serving it does. So readers
+// refuse lookups themselves, by two rules that do nothing in a cluster with room:
+//
+// 1. Servers know their queues, and a quiet reader does not. It sends the least share that any shard asks
+// for.
+// 2. No server sees a full link. So a reader whose replies keep coming too late bounds its lookups in flight.
+//    That window may fall below one, which leaves a gap after each.
+//
+// Silence counts for neither, so a dead shard is not taken for overload. Both spare lookups with ample time.
+// journal/overload-rules.md has what each gains.
+class Pacing {
+ public:
+  explicit Pacing(uint64_t seed) : random_(seed) {}
+
+  // Of the lookups in flight.
+  void Add() { ++in_flight_; }
+  void Remove(size_t lookups) { in_flight_ -= lookups; }
+
+  // From a reply. `shard` may be kAnyShard.
+  void Hear(uint32_t shard, const Advice& advice, Time now) {
+    if (DecodeShare(advice.share) < 1 || !shares_.empty()) Keep(shard, advice, now);
+  }
+  // Of a flight that had `time`, and was sent at `sent`.
+  void OnAnswered(Time sent, Duration time, Time now) { Judge(sent, now - sent, time, now); }
+  // A reply that it lacked has come too late, or has said that the call did.
+  void OnMissed(Time sent, Duration time, Time now) { Judge(sent, time, time, now); }
+
+  // Of the lookups that have `time`.
+  double ShareFor(Duration time, Time now) const;
+  // What a router passes on to its callers.
+  Advice LeastAdvice(Time now) const;
+  // Whether to send a lookup that has `time`.
+  bool Admits(Duration time, Time now);
+
+ private:
+  struct Share {
+    uint32_t shard;
+    Advice advice;
+    Time heard_at;
+    uint32_t refusals = 0;  // since then
+
+    double At(Time now) const;
+  };
+
+  void Keep(uint32_t shard, const Advice& advice, Time now);
+  void Judge(Time sent, Duration latency, Duration time, Time now);
+  bool HasWindow(Time now) const;
+
+  std::vector<Share> shares_;  // those below one
+
+  size_t in_flight_ = 0;
+  std::optional<Duration> typical_;  // latency, with no queue
+  Duration last_latency_{};
+  // A round is a slow flight that was sent after the last had come back. A stall makes only one.
+  uint32_t slow_rounds_ = 0;
+  Time first_slow_at_;
+  Time last_slow_at_;
+  Duration slow_for_{};  // that flight's time
+  double window_ = 0;
+  Time cut_at_ = Time::min();
+  Time next_send_;
+  Random random_;
+};
+
+}  // namespace sheaf

@@ -1,0 +1,95 @@
+#include "flight/pacing.h"
+
+#include <gtest/gtest.h>
+
+namespace sheaf {
+namespace {
+
+class PacingTest : public testing::Test {
+ protected:
+  static constexpr Duration kTime = 12ms;
+
+  static Advice AdviceOf(double share) { return {.share = EncodeShare(share), .share_up_to_ms = 48}; }
+
+  // Of 1,000 that come at once, and stay in flight.
+  int Admitted(Duration time = kTime) {
+    int admitted = 0;
+    for (int i = 0; i < 1000; ++i) {
+      if (!pacing_.Admits(time, now_)) continue;
+      pacing_.Add();
+      ++admitted;
+    }
+    pacing_.Remove(admitted);
+    return admitted;
+  }
+  void Answer(Duration latency) {
+    now_ += latency;
+    pacing_.OnAnswered(now_ - latency, kTime, now_);
+  }
+  void MissFor(Duration length) {
+    for (const Time end = now_ + length; now_ < end;) {
+      now_ += 2 * kTime;
+      pacing_.OnMissed(now_ - (2 * kTime), kTime, now_);
+    }
+  }
+
+  Pacing pacing_{1};
+  Time now_ = Time() + 1h;
+};
+
+TEST_F(PacingTest, SendsTheLeastShareThatAShardLastAskedFor) {
+  pacing_.Hear(0, AdviceOf(0.5), now_);
+  pacing_.Hear(1, AdviceOf(0.25), now_);
+  EXPECT_NEAR(Admitted(), 250, 50);
+  pacing_.Hear(1, {}, now_);
+  EXPECT_NEAR(Admitted(), 500, 50);
+  EXPECT_NEAR(DecodeShare(pacing_.LeastAdvice(now_).share), 0.5, 0.01);
+  pacing_.Hear(0, AdviceOf(1), now_);
+  EXPECT_EQ(Admitted(), 1000);
+}
+
+TEST_F(PacingTest, AShareThatIsNotHeardAgainWearsOff) {
+  pacing_.Hear(0, AdviceOf(0.25), now_);
+  Admitted();
+  EXPECT_NEAR(pacing_.ShareFor(kTime, now_ + 500ms), 0.5, 0.01);
+  EXPECT_NEAR(pacing_.ShareFor(kTime, now_ + 1s), 1, 0.01);
+}
+
+TEST_F(PacingTest, AReaderThatSeldomAsksKeepsItsShareForLonger) {
+  pacing_.Hear(0, AdviceOf(0.25), now_);
+  EXPECT_NEAR(pacing_.ShareFor(kTime, now_ + 1s), 0.25, 0.01);
+  EXPECT_EQ(pacing_.ShareFor(kTime, now_ + 4s), 1);
+}
+
+TEST_F(PacingTest, RepliesThatKeepComingTooLateBoundWhatIsInFlightUntilTheyStop) {
+  Answer(1ms);
+  MissFor(150ms);
+  EXPECT_LE(Admitted(), 2);
+  MissFor(500ms);
+  EXPECT_EQ(Admitted(), 1);
+  now_ += kTime;
+  EXPECT_EQ(Admitted(), 0);  // it leaves a gap
+  now_ += 2s;
+  EXPECT_EQ(Admitted(), 1000);
+}
+
+TEST_F(PacingTest, LookupsWithAmpleTimeAreSpared) {
+  pacing_.Hear(0, AdviceOf(0.1), now_);
+  MissFor(1s);
+  EXPECT_EQ(Admitted(100ms), 1000);
+}
+
+TEST_F(PacingTest, AStallABurstOrASlowNetworkIsNoOverload) {
+  const Time before_stall = now_;
+  for (int i = 0; i < 50; ++i)
+    pacing_.OnMissed(before_stall + (i * 10ms), kTime, now_ = before_stall + 900ms + (i * 5ms));
+  EXPECT_EQ(Admitted(), 1000);
+  Answer(1ms);
+  MissFor(75ms);
+  EXPECT_EQ(Admitted(), 1000);
+  for (int i = 0; i < 500; ++i) Answer(11ms);
+  EXPECT_EQ(Admitted(), 1000);
+}
+
+}  // namespace
+}  // namespace sheaf
