@@ -1,4 +1,5 @@
-sheaf_library(read_sim DEPS sheaf_client sheaf_simulator EXCLUDE main.cc partitions_main.cc targets_check.cc)
+sheaf_library(read_sim DEPS sheaf_client sheaf_flight sheaf_simulator
+  EXCLUDE main.cc partitions_main.cc targets_check.cc fleet_check.cc)
 
 add_executable(sheaf-read-sim main.cc)
 target_link_libraries(sheaf-read-sim PRIVATE sheaf_read_sim sheaf_cli)
@@ -12,4 +13,5 @@ if(SHEAF_TESTS)
   add_test(NAME read_targets COMMAND read_targets_check)
   add_test(NAME partition_simulation COMMAND sheaf-partition-sim --seeds 300)
   set_tests_properties(read_targets partition_simulation PROPERTIES LABELS release_only)
+  add_subdirectory(engine)
 endif()

@@ -86,7 +86,7 @@ Status Judge::CheckEffort(const Ranker& ranker, const Asked& asked, const Answer
 }
 
 CatalogPtr Judge::NewestInReach(const Ranker& ranker) const {
-  CatalogPtr newest = ranker.reader.catalog();
+  CatalogPtr newest = ranker.reader->catalog();
   for (PeerId id = 0; id < world_.servers.size(); ++id) {
     const Server& server = *world_.servers[id];
     if (ranker.path == (id < world_.nodes.size() ? LookupPath::kRouters : LookupPath::kDirect)) continue;
@@ -101,7 +101,7 @@ uint64_t Judge::VersionOwed(const Ranker& ranker, const Asked& asked) const {
   const CatalogPtr newest = NewestInReach(ranker);
   const uint64_t version = asked.snapshot != 0 ? asked.snapshot : newest->routes.released;
   const uint64_t floor = asked.snapshot != 0 ? 0 : std::max(asked.min_version, ranker.last_version);
-  const bool exists = newest->Has(ranker.reader.model()) && newest->routes.Find({.number = version});
+  const bool exists = newest->Has(ranker.reader->model()) && newest->routes.Find({.number = version});
   return exists && version >= floor ? version : 0;
 }
 

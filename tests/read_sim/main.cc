@@ -19,6 +19,8 @@ struct Flags {
   uint32_t round_trip_us = 100;
   uint32_t router_lag_us = 0;
   uint32_t wake_us = 0;
+  uint32_t call_us = 0;
+  bool shows_course = false;
   uint32_t stall_ms = 200;
   uint32_t shards = 0;
   double link_gbit = 0;
@@ -34,7 +36,7 @@ Status Run(const Flags& flags) {
       {"gusty", Trouble::kGusty},   {"silent-shard", Trouble::kSilentShard},
       {"surge", Trouble::kSurge},   {"doubt", Trouble::kDoubt},
       {"stalls", Trouble::kStalls}, {"death", Trouble::kDeath},
-      {"pauses", Trouble::kPauses}};
+      {"pauses", Trouble::kPauses}, {"lost-zone", Trouble::kLostZone}};
   if (!paths.contains(flags.path) || !troubles.contains(flags.trouble))
     return Error(Code::kInvalidArgument, "no such path or trouble; see --help");
   Scenario scenario = flags.scenario;
@@ -45,6 +47,7 @@ Status Run(const Flags& flags) {
   scenario.round_trip = flags.round_trip_us * 1us;
   scenario.router_lag = flags.router_lag_us * 1us;
   scenario.wake_work = flags.wake_us * 1us;
+  scenario.call_work = flags.call_us * 1us;
   scenario.stall = flags.stall_ms * 1ms;
   if (flags.shards != 0) scenario.plan = {.shards = flags.shards};
   scenario.link_bytes_per_s = flags.link_gbit * 1e9 / 8;
@@ -59,9 +62,14 @@ Status Run(const Flags& flags) {
       100 * outcome.hedge_share, outcome.p50_ms, outcome.p99_ms, outcome.p999_ms);
   std::printf("worst 0.1 s %.1f%%  nodes %.0f us  ", 100 * outcome.worst_on_time_share,
               outcome.node_us_per_lookup);
+  std::printf("middle half %.0f%%  recovery %.1f s  ", 100 * outcome.middle_on_time_rate / capacity,
+              outcome.recovery_s);
   std::printf("third quarter %.0f%% of capacity  last %.1f%%  fingerprint %s\n",
               100 * outcome.settled_on_time_rate / capacity, 100 * outcome.last_on_time_share,
               Cat(outcome.fingerprint).c_str());
+  for (size_t i = 0; flags.shows_course && i < outcome.on_time_rates.size(); ++i)
+    std::printf("%.0f%c", 100 * outcome.on_time_rates[i] / capacity,
+                i + 1 < outcome.on_time_rates.size() ? ' ' : '\n');
   return outcome.failure.empty() ? Status() : Error(Code::kInternal, outcome.failure);
 }
 
@@ -78,11 +86,16 @@ int main(int argc, char** argv) {
       .Option("--shards", &flags.shards, "So many in one lane, in place of 60 in three")
       .Option("--node-threads", &flags.scenario.node_threads, "Of each shard node")
       .Option("--wake-us", &flags.wake_us, "What a turn of a node's thread costs; with 0 it never dozes")
+      .Option("--call-us", &flags.call_us, "What a call costs a node, beyond its rows")
+      .Option("--hot-shard", &flags.scenario.hot_shard, "How many times that the calls of shard 0 cost")
+      .Option("--weak-node", &flags.scenario.weak_node, "Likewise, those of its first replica")
+      .Option("--patient", &flags.scenario.patient, "Give one lookup in ten a second")
+      .Option("--course", &flags.shows_course, "Also print the goodput in each tenth of a second")
       .Option("--path", &flags.path, "auto, routers or direct")
       .Option("--plain-plan", &flags.scenario.plain_plan, "Hash every table over all the shards")
       .Option("--router-lag-us", &flags.router_lag_us, "Added to all that a router sends")
       .Option("--trouble", &flags.trouble,
-              "none, plain, gusty, silent-shard, surge, doubt, stalls, death or pauses")
+              "none, plain, gusty, silent-shard, surge, doubt, stalls, death, pauses or lost-zone")
       .Option("--stall-ms", &flags.stall_ms, "How long each of the stalls is")
       .Option("--gusts", &flags.scenario.gusts, "Let the load come in gusts")
       .Option("--mixed-sizes", &flags.scenario.mixed_sizes, "Make half of the lookups tiny, and a few large")

@@ -7,11 +7,12 @@ namespace sheaf::read_sim {
 namespace {
 
 constexpr Duration kGatherPerRow = 22ns;
+constexpr double kLateCallsCost = 0.6;
 
 }  // namespace
 
-Node::Node(PeerId id, std::span<Machine* const> cores, Duration wake_work)
-    : shard(id / World::kReplicas), id_(id), wake_work_(wake_work) {
+Node::Node(PeerId id, std::span<Machine* const> cores, const Scenario& scenario)
+    : shard(id / World::kReplicas), id_(id), wake_work_(scenario.wake_work), call_work_(scenario.call_work) {
   process.machine = cores.front();
   for (Machine* core : cores) loops_.push_back({.machine = core});
 }
@@ -74,25 +75,35 @@ void Node::Serve(Loop& loop, const Call& waiting) {
   const ShardCallHeader& asked = call.header;
   const Time began = loop.machine->now();
   if (!refusal.ok()) return respond(refusal, 0);
-  if (began - arrived > asked.remaining_us * 1us)
+  const Duration waited = began - arrived;
+  const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.worked; });
+  if (asked.id_count > 0) loop.governor.OnCall(began, waited, asked);
+  loop.machine->Spend(std::chrono::duration_cast<Duration>(call_work_ * slowness *
+                                                           (asked.IsLateAfter(waited) ? kLateCallsCost : 1)));
+  if (asked.IsLateAfter(waited)) {
+    loop.worked += loop.machine->now() - began;
+    if (asked.share_sent != 0)
+      return respond(ShardReplyHeader::LateReply(asked, waited, loop.governor.advice()), 0);
     return respond(Status(Code::kDeadlineExceeded, "it was read too late"), 0);
+  }
   if (catalog_->WasDropped(asked.model)) return respond(RemovedError(asked.number), 0);
   if (call.IsSuperseded(news_.required())) return respond(call.SupersededReply(news_.newest()), 0);
   const VersionPtr version = catalog_->routes.Find({.number = asked.number, .identity = asked.version});
   if (!version || asked.shard != shard || asked.number > held_through)
     return respond(Status(Code::kVersionUnavailable, "not held"), 0);
-  const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.worked; });
   loop.machine->Spend(kGatherPerRow * RealRowsOf(call));
-  respond(Gather(call, *version, began - arrived, crowded), RealRowsOf(call));
+  respond(Gather(call, *version, waited, {crowded, loop.governor.advice()}), RealRowsOf(call));
   loop.worked += Network::WorkFor(RealRowsOf(call) * sizeof(uint64_t)) + (loop.machine->now() - began);
 }
 
 // An ID of another shard comes out missing, which the ranker's check finds.
-Bytes Node::Gather(const ShardCall& call, const VersionRoutes& version, Duration waited, bool crowded) const {
+Bytes Node::Gather(const ShardCall& call, const VersionRoutes& version, Duration waited,
+                   const ThreadLoad& load) const {
   Buffer reply(ShardReplyBytes(call.ids.size_bytes(), call.ids.size()));
   *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call.header, news_.newest());
   reply.as<ShardReplyHeader>()->waited_us = static_cast<uint32_t>(waited / 1us);
-  reply.as<ShardReplyHeader>()->crowded = crowded ? 1 : 0;
+  reply.as<ShardReplyHeader>()->crowded = load.crowded ? 1 : 0;
+  reply.as<ShardReplyHeader>()->advice = load.advice;
   reply.as<ShardReplyHeader>()->grace_ms = news_.grace_ms();
   auto* const rows = reply.as<uint64_t>(sizeof(ShardReplyHeader));
   auto* const statuses = reply.as<RowStatus>(sizeof(ShardReplyHeader) + call.ids.size_bytes());

@@ -1,6 +1,7 @@
 // A modelled shard node. What it says of new versions is the production VersionNews's decision.
 #pragma once
 
+#include "model/governor.h"
 #include "model/load_meter.h"
 #include "model/version_news.h"
 #include "net/wake_moderator.h"
@@ -11,8 +12,8 @@ namespace sheaf::read_sim {
 
 class Node final : public Server {
  public:
-  // It has a serving thread on each of the `cores`. See Scenario::wake_work.
-  Node(PeerId id, std::span<Machine* const> cores, Duration wake_work);
+  // It has a serving thread on each of the `cores`.
+  Node(PeerId id, std::span<Machine* const> cores, const Scenario& scenario);
 
   Thread ThreadOf(uint64_t caller) override { return {process, LoopOf(caller).machine}; }
   void OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) override;
@@ -27,7 +28,8 @@ class Node final : public Server {
   const uint32_t shard;
   uint64_t held_through = 0;  // it has the rows of the retained versions up to this one
   Time leased_until = kNever;
-  Status refusal;  // of every call, if it is not ok
+  double slowness = 1;  // of Scenario::call_work
+  Status refusal;       // of every call, if it is not ok
 
  private:
   struct Call {
@@ -42,6 +44,7 @@ class Node final : public Server {
     WakeModerator moderator;
     Time dozes_until;
     LoadMeter meter;
+    Governor governor;
     LargeCalls<Call> large;
     bool is_awake = false;
     Duration worked{};
@@ -50,12 +53,14 @@ class Node final : public Server {
   Loop& LoopOf(uint64_t caller);
   void TakeTurn(Loop& loop);
   void Serve(Loop& loop, const Call& waiting);
-  Bytes Gather(const ShardCall& call, const VersionRoutes& version, Duration waited, bool crowded) const;
+  Bytes Gather(const ShardCall& call, const VersionRoutes& version, Duration waited,
+               const ThreadLoad& load) const;
 
   CatalogPtr catalog_;
   VersionNews news_;
   const PeerId id_;
   const Duration wake_work_;
+  const Duration call_work_;
   std::vector<Loop> loops_;
 };
 

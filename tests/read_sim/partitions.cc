@@ -68,8 +68,8 @@ class Run {
 
     sim::RunResult result{simulator.failure(), simulator.fingerprint() ^ judge_.fingerprint(),
                           simulator.counts()};
-    result.counts["messages: calls"] = world_.counters.calls.value();
-    result.counts["messages: hedges"] = world_.counters.hedges.value();
+    result.counts["messages: calls"] = world_.calls;
+    result.counts["messages: hedges"] = world_.hedges;
     result.counts["sum of the fingerprints"] = result.fingerprint;
     return result;
   }
@@ -153,10 +153,10 @@ class Run {
                 .returned = leader_.returned()};
     const uint32_t kind = random_.Below(8);
     const Ranker& other = *Draw(random_, seats_).ranker;
-    const std::vector<VersionPtr>& versions = ranker.reader.catalog()->routes.versions;
+    const std::vector<VersionPtr>& versions = ranker.reader->catalog()->routes.versions;
     const uint64_t which = random_.Next();
     if (kind == 0 && !versions.empty()) asked.snapshot = versions[which % versions.size()]->number();
-    if (kind == 1 && other.reader.model() == ranker.reader.model()) asked.min_version = other.last_version;
+    if (kind == 1 && other.reader->model() == ranker.reader->model()) asked.min_version = other.last_version;
     return asked;
   }
 

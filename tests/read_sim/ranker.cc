@@ -1,23 +1,25 @@
 #include "read_sim/ranker.h"
 
+#include "flight/tuning.h"
+
 namespace sheaf::read_sim {
 
 Ranker::Ranker(World& world, Machine& machine, std::string own_name, const Reader::Options& options)
     : name(std::move(own_name)),
       path(options.path),
       process{.machine = &machine},
-      reader(world, process, options) {
+      reader(Reader::Make(world, process, options)) {
   process.Later(1ms, [this] { Connect(); });
 }
 
-// As Engine::WaitUntilReady() does.
+// As a client does.
 void Ranker::Connect() {
   const Time now = process.machine->now();
-  if (patient_until_ == kNever && reader.catalog()->sequence > 0) {
-    patient_until_ = now + HedgedCaller::kSilence + 10ms;
-    if (reader.currency().IsInDoubtSince(Time())) reader.PrepareForSecondOpinions();
+  if (patient_until_ == kNever && reader->catalog()->sequence > 0) {
+    patient_until_ = now + tuning::kSilence + 10ms;
+    if (reader->currency().IsInDoubtSince(Time())) reader->PrepareForDoubt();
   }
-  if (patient_until_ == kNever || (now < patient_until_ && !reader.settled()))
+  if (patient_until_ == kNever || (now < patient_until_ && !reader->settled()))
     return process.Later(5ms, [this] { Connect(); });
   ready_at_ = now;
 }
@@ -37,7 +39,7 @@ void Ranker::Submit(const std::shared_ptr<Attempt>& attempt) {
     lookup.request.min_version = attempt->place.mark();
     lookup.if_current = true;
   }
-  process.machine->Run(process.life, [this, lookup] { reader.Submit(lookup); });
+  process.machine->Run(process.life, [this, lookup] { reader->Submit(lookup); });
 }
 
 // No answer waits for older lookups, which makes as many of those stale as can be.

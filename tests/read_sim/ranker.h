@@ -1,4 +1,4 @@
-// Stands in for a client: the production engine behind the production VersionGate.
+// Stands in for a client: the production read path behind the production VersionGate.
 #pragma once
 
 #include "client/version_gate.h"
@@ -49,7 +49,7 @@ class Ranker {
   Time ready_at_ = kNever;
 
  public:
-  Reader reader;
+  const std::unique_ptr<Reader> reader;
 };
 
 }  // namespace sheaf::read_sim

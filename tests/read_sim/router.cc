@@ -13,10 +13,10 @@ constexpr Duration kHealthInterval = 50ms;
 
 Router::Router(World& world, uint32_t rank)
     : world_(world),
-      reader_(world, process,
-              {.path = LookupPath::kDirect,
-               .zone = world.scenario.leases ? World::ZoneOf(rank) : "",
-               .router_rank = rank}) {
+      reader_(Reader::Make(world, process,
+                           {.path = LookupPath::kDirect,
+                            .zone = world.scenario.leases ? World::ZoneOf(rank) : "",
+                            .router_rank = rank})) {
   process.machine = &world.AddMachine(world.scenario.link_bytes_per_s);
   process.lag = world.scenario.router_lag;
   if (world.scenario.leases) process.Later(0ns, [this] { UpdateHealth(); });
@@ -26,11 +26,11 @@ void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond
   const ShardCall call = *ShardCall::Parse(payload);
   const ShardCallHeader& header = call.header;
   if (!catalog()->Has(header.model)) {
-    reader_.views().Refresh();
+    reader_->views().Refresh();
     const bool is_gone = catalog()->WasDropped(header.model) && !currency().IsCutOff(now());
     return respond(is_gone ? RemovedError(header.number) : UnservedModelError(), 0);
   }
-  if (!world_.scenario.leases) news_.Update(reader_.warm_version(), {}, now());
+  if (!world_.scenario.leases) news_.Update(reader_->warm_version(), {}, now());
   if (call.IsSuperseded(news_.required())) return respond(call.SupersededReply(news_.newest()), 0);
   PendingLookup lookup({.ids = call.ids,
                         .deadline = header.remaining_us * 1us,
@@ -41,6 +41,7 @@ void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond
   lookup.exact = {.model = header.model, .number = header.number, .identity = header.version};
   lookup.doubted_at = &identity_.doubted_at();
   lookup.caller = caller;
+  lookup.share_sent = DecodeShare(header.share_sent);
   lookup.patience = header.patience_us * 1us;
   if (world_.scenario.leases) {
     lookup.if_current = (header.flags & ShardCallHeader::kIfCurrent) != 0;
@@ -50,10 +51,11 @@ void Router::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond
   lookup.done = [this, payload, call, respond = std::move(respond)](const AnswerPtr& answer) {
     if (answer->status().code() == Code::kCancelled) return;  // the run is over
     if (answer->status().code() == Code::kOverloaded) overloaded_until_ = now() + kOverloadMemory;
-    const Result<Bytes> reply = EncodeReply(call.header, *answer, reader_.warm_version());
+    const Result<Bytes> reply =
+        EncodeReply(call.header, *answer, reader_->warm_version(), 0, reader_->load());
     respond(reply, reply.ok() ? RealRowsOf(call) : 0);
   };
-  reader_.Submit(std::move(lookup));
+  reader_->Submit(std::move(lookup));
 }
 
 Health Router::HealthAt(Time now) const {
@@ -70,11 +72,11 @@ RouterState Router::state() const {
 void Router::OnTerms(Time sent, const LeaseTerms& terms) {
   lease_.OnTerms(sent, terms);
   lease_.Update(state(), catalog()->routes.released, now());
-  if (!lease_.Holds(sent)) reader_.views().Refresh();
+  if (!lease_.Holds(sent)) reader_->views().Refresh();
 }
 
 void Router::UpdateHealth() {
-  news_.Update(reader_.warm_version(), *catalog()->cut_overs, now());
+  news_.Update(reader_->warm_version(), *catalog()->cut_overs, now());
   lease_.Update(state(), catalog()->routes.released, now());
   const Health health = currency().HealthOf(lease_, now());
   if (health == Health::kInDoubt) identity_.doubted_at() = now();

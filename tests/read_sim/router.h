@@ -1,4 +1,4 @@
-// Stands in for the router's shell, around the production engine, Lease, Currency, VersionNews and health.
+// Stands in for the router's shell, around the production read path, Lease, Currency, VersionNews and health.
 #pragma once
 
 #include "net/local_identity.h"
@@ -12,14 +12,14 @@ class Router final : public Server {
 
   void OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond respond) override;
   Health HealthAt(Time now) const override;
-  const CatalogPtr& catalog() const override { return reader_.catalog(); }
+  const CatalogPtr& catalog() const override { return reader_->catalog(); }
 
   // For the leader.
   RouterState state() const;
   // From a task of its process.
   void OnTerms(Time sent, const LeaseTerms& terms);
   const Lease& lease() const { return lease_; }
-  const Currency& currency() const { return reader_.currency(); }
+  const Currency& currency() const { return reader_->currency(); }
 
  private:
   Time now() const { return process.machine->now(); }
@@ -30,7 +30,7 @@ class Router final : public Server {
   Lease lease_;
   VersionNews news_;
   LocalIdentity identity_{Hello()};
-  Reader reader_;
+  const std::unique_ptr<Reader> reader_;
 };
 
 }  // namespace sheaf::read_sim

@@ -5,12 +5,15 @@
 #include <limits>
 
 #include "read_sim/node.h"
+#include "read_sim/reader.h"
 #include "read_sim/trouble.h"
 
 namespace sheaf::read_sim {
 namespace {
 
 constexpr Duration kWarmUp = 200ms;
+constexpr Duration kPatientDeadline = 1s;
+constexpr double kRecovered = 0.97;
 constexpr uint32_t kDenseIds = 40;
 constexpr uint32_t kSparseIds = 4;
 constexpr Duration kGustPeriod = 400ms;
@@ -20,16 +23,18 @@ constexpr double kNeverMs = std::numeric_limits<double>::infinity();
 
 class Run {
  public:
-  explicit Run(const Scenario& scenario) : world_(scenario), start_(world_.simulator.now() + kWarmUp) {
+  explicit Run(const Scenario& scenario)
+      : world_(scenario), start_(world_.simulator.now() + kWarmUp + scenario.ramp) {
     for (uint32_t i = 0; i < scenario.rankers; ++i) rankers_.emplace_back(world_);
   }
 
   Outcome Finish() && {
     sim::Simulator& simulator = world_.simulator;
     simulator.After(life_, 10ms, [this] { Arrive(); });
-    simulator.RunFor(kWarmUp);
+    simulator.RunFor(start_ - simulator.now());
     ScheduleTrouble(world_);
-    simulator.RunFor(scenario().length + scenario().deadline + 100ms);
+    simulator.RunFor(scenario().length + (scenario().patient ? kPatientDeadline : scenario().deadline) +
+                     100ms);
     if (unanswered_ > 0) simulator.Fail(unanswered_, " lookups were never answered");
     simulator.DropEvents();
     return Summarise();
@@ -38,11 +43,12 @@ class Run {
  private:
   struct Ranker {
     explicit Ranker(World& world)
-        : process{.machine = &world.AddMachine(0)}, reader(world, process, {.path = world.scenario.path}) {}
+        : process{.machine = &world.AddMachine(0)},
+          reader(Reader::Make(world, process, {.path = world.scenario.path})) {}
 
     Process process;
     uint64_t floor = 0;
-    Reader reader;
+    std::unique_ptr<Reader> reader;
   };
   struct Tenth {
     double offered = 0;
@@ -52,6 +58,7 @@ class Run {
     Ids ids;
     Time at;
     uint64_t floor;
+    Duration allowed;
   };
 
   const Scenario& scenario() const { return world_.scenario; }
@@ -60,6 +67,8 @@ class Run {
   bool IsInMiddle(Time time) const { return QuarterOf(time) == 1 || QuarterOf(time) == 2; }
 
   double RateAt(Time time) const {
+    if (time < start_ && scenario().ramp > 0ns)
+      return scenario().rate * std::max(0.2, 1 - (Seconds(start_ - time) / Seconds(scenario().ramp)));
     if (scenario().trouble == Trouble::kSurge && IsInMiddle(time)) return scenario().rate * scenario().surge;
     if (scenario().trouble != Trouble::kGusty && !scenario().gusts) return scenario().rate;
     const double share = Seconds(kGustLength) / Seconds(kGustPeriod);
@@ -83,17 +92,19 @@ class Run {
     simulator.After(life_, Duration(static_cast<int64_t>(gap_s * 1e9)), [this] { Arrive(); });
 
     Ranker& ranker = simulator.Pick(rankers_);
-    const auto asked = std::make_shared<Asked>(Asked{{{DrawDenseIds(), kSparseIds}, {}}, now, ranker.floor});
+    const auto asked = std::make_shared<Asked>(
+        Asked{{{DrawDenseIds(), kSparseIds}, {}}, now, ranker.floor, scenario().deadline});
+    if (scenario().patient && random.Below(10) == 0) asked->allowed = kPatientDeadline;
     std::vector<uint64_t>& ids = asked->ids.values;
     ids.resize(asked->ids.lengths[kDenseTable] + kSparseIds);
     for (uint64_t& id : ids) id = random.Below(20) == 0 ? random.Below(kHotIds) : random.Next();
     ids.back() = random.Next();
-    PendingLookup lookup(asked->ids.ToRequest(scenario().deadline), now,
+    PendingLookup lookup(asked->ids.ToRequest(asked->allowed), now,
                          [this, &ranker, asked](const AnswerPtr& answer) { Judge(ranker, *asked, *answer); });
     lookup.request.min_version = ranker.floor;
     lookup.if_current = true;
     ++unanswered_;
-    ranker.process.machine->Run(ranker.process.life, [&ranker, lookup] { ranker.reader.Submit(lookup); });
+    ranker.process.machine->Run(ranker.process.life, [&ranker, lookup] { ranker.reader->Submit(lookup); });
   }
 
   void Judge(Ranker& ranker, const Asked& asked, const Answer& answer) {
@@ -103,7 +114,11 @@ class Run {
     ranker.floor = std::max(ranker.floor, answer.version());
     if (asked.at < start_) return;
     const Duration latency = ranker.process.machine->now() - asked.at;
-    const bool on_time = answer.status().ok() && latency <= scenario().deadline;
+    const bool on_time = answer.status().ok() && latency <= asked.allowed;
+    if (asked.allowed != scenario().deadline) {
+      patient_.offered += 1;
+      patient_.on_time += on_time ? 1 : 0;
+    }
     latencies_ms_.push_back(on_time ? Seconds(latency) * 1e3 : kNeverMs);
     refused_ += answer.status().code() == Code::kOverloaded ? 1 : 0;
     offered_.at(QuarterOf(asked.at)) += 1;
@@ -131,16 +146,21 @@ class Run {
     const auto offered = static_cast<double>(outcome.offered);
     const auto quantile = [&](double share) { return latencies_ms_[static_cast<size_t>(share * offered)]; };
     outcome.on_time_share = (on_time_[0] + on_time_[1] + on_time_[2] + on_time_[3]) / offered;
-    outcome.hedge_share = static_cast<double>(world_.counters.hedges.value()) /
-                          static_cast<double>(world_.counters.calls.value());
+    outcome.hedge_share = static_cast<double>(world_.hedges) / static_cast<double>(world_.calls);
     outcome.p50_ms = quantile(0.5);
     outcome.p99_ms = quantile(0.99);
     outcome.p999_ms = quantile(0.999);
     outcome.settled_on_time_rate = on_time_[2] / Seconds(scenario().length / 4);
     outcome.last_on_time_share = on_time_[3] / offered_[3];
     outcome.worst_on_time_share = 1;
-    for (const auto& [number, tenth] : tenths_)
+    outcome.middle_on_time_rate = (on_time_[1] + on_time_[2]) / Seconds(scenario().length / 2);
+    outcome.patient_on_time_share = patient_.on_time / patient_.offered;
+    for (const auto& [number, tenth] : tenths_) {
       outcome.worst_on_time_share = std::min(outcome.worst_on_time_share, tenth.on_time / tenth.offered);
+      if (tenth.on_time < kRecovered * tenth.offered)
+        outcome.recovery_s = std::max(0.0, Seconds(((number + 1) * 100ms) - (scenario().length * 3 / 4)));
+      outcome.on_time_rates.push_back(10 * tenth.on_time);
+    }
     for (const auto& node : world_.nodes)
       outcome.node_us_per_lookup += Seconds(node->worked()) * 1e6 / offered;
     return outcome;
@@ -155,8 +175,21 @@ class Run {
   std::vector<double> latencies_ms_;
   std::array<double, 4> offered_{};  // by quarter
   std::array<double, 4> on_time_{};
+  Tenth patient_;
   std::map<int64_t, Tenth> tenths_;  // of a second
 };
+
+// With 99% on time, searching upward from `passed` by `factor`, and then in steps down to `least_factor`.
+double HighestRate(Scenario scenario, double passed, double factor, double least_factor) {
+  for (bool has_failed = false; factor > least_factor;) {
+    scenario.rate = passed * factor;
+    const bool passes = Simulate(scenario).on_time_share >= 0.99;
+    if (passes) passed = scenario.rate;
+    has_failed |= !passes;
+    if (has_failed) factor = std::sqrt(factor);
+  }
+  return passed;
+}
 
 }  // namespace
 
@@ -165,16 +198,14 @@ Outcome Simulate(const Scenario& scenario) { return Run(scenario).Finish(); }
 double FindCapacity(Scenario scenario) {
   scenario.deadline = 12ms;
   scenario.length = 400ms;
-  const bool gusty = scenario.trouble == Trouble::kGusty;
-  if (!gusty) scenario.trouble = Trouble::kNone;
-  double passed = 1000;
-  for (double factor = 2; factor > 1.02;) {
-    scenario.rate = passed * factor;
-    const bool passes = Simulate(scenario).on_time_share >= 0.99;
-    if (passes) passed = scenario.rate;
-    if (!passes || factor < 2) factor = std::sqrt(factor);
-  }
-  return passed;
+  if (scenario.trouble != Trouble::kGusty) scenario.trouble = Trouble::kNone;
+  return HighestRate(scenario, 1000, 2, 1.02);
+}
+
+double FindPeak(Scenario scenario) {
+  const double capacity = FindCapacity(scenario);
+  scenario.length = 2s;
+  return HighestRate(scenario, capacity * 0.95, 1.12, 1.01);
 }
 
 }  // namespace sheaf::read_sim

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/clock.h"
 #include "config/cluster_config.h"
@@ -30,6 +31,8 @@ enum class Trouble : uint8_t {
   kDeath,
   // Only the pauses of replicas that kPlain has.
   kPauses,
+  // For the middle half of the run, the nodes of the first zone are cut off.
+  kLostZone,
 };
 
 // 60 shards of three replicas. A lookup stands for 4,000 rows of 64 bytes from one of three lanes of ten
@@ -40,6 +43,7 @@ struct Scenario {
   double rate = 15'000;  // lookups a second, in all
   Duration deadline = 12ms;
   Duration length = 4s;
+  Duration ramp{};  // before the run, in which the load rises to `rate`
   LookupPath path = LookupPath::kAuto;
   Plan plan{.shards = 60, .lanes = 3, .wide_shards = 30};
   bool plain_plan = false;      // every table is hashed over all the shards instead
@@ -48,6 +52,7 @@ struct Scenario {
   uint32_t shard_machines = 8;  // likewise; the shard nodes share them
   uint32_t node_threads = 1;
   Duration wake_work{};         // if any, a node's thread dozes as in production, and pays this for each turn
+  Duration call_work{};         // that a call costs a node, beyond its rows. A late one costs much of it too.
   double link_bytes_per_s = 0;  // what a server's machine can send; 0 for any amount
   Duration round_trip = 100us;
   double packet_loss = 0;
@@ -58,6 +63,9 @@ struct Scenario {
   bool gusts = false;
   bool mixed_sizes = false;  // half of the lookups are tiny, and one in twenty is `large` times the usual
   uint32_t large = 5;
+  bool patient = false;  // one lookup in ten has a second, and is counted apart
+  double hot_shard = 1;  // how many times `call_work` the calls of shard 0 cost
+  double weak_node = 1;  // likewise, those of its first replica
   bool jitter = false;   // twenty times a second, each shard machine does something else for up to 5 ms
   bool hiccups = false;  // twice a second, a server's processor stops for 15 to 50 ms
   // News of versions travels, and servers need a Leader's leases. Otherwise every server knows at once.
@@ -77,12 +85,18 @@ struct Outcome {
   double p99_ms = 0;
   double p999_ms = 0;
   double settled_on_time_rate = 0;  // a second, of the lookups made in the third quarter of the run
-  double last_on_time_share = 0;    // of those made in its last quarter
+  double middle_on_time_rate = 0;   // likewise, in its middle half
+  double recovery_s = 0;            // from the end of that until each later tenth of a second has 97% on time
+  double patient_on_time_share = 0;
+  std::vector<double> on_time_rates;  // in each tenth of a second
+  double last_on_time_share = 0;      // of those made in its last quarter
 };
 
 Outcome Simulate(const Scenario& scenario);
 
 // The highest steady rate at which 99% are on time at 12 ms with no trouble, to within 3%.
 double FindCapacity(Scenario scenario);
+// The same over 2 s, at the scenario's own deadline, and to within 1.5%.
+double FindPeak(Scenario scenario);
 
 }  // namespace sheaf::read_sim

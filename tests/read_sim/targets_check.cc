@@ -1,5 +1,4 @@
 // What docs/internals/read-policy.md promises. These runs are too long for the sanitizers.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/text.h"
@@ -66,7 +65,7 @@ TEST(ManyRoutersTest, ClientsLearnFromRoutersThatTheShardsAreOverloaded) {
 }
 
 // Each makes under three lookups a second, which is too few to learn from.
-TEST(QuietRankersTest, KnownGapThousandsKeepMostOfTheCapacityOnTimeUnderOverload) {
+TEST(QuietRankersTest, ThousandsKeepMostOfTheCapacityOnTimeUnderOverload) {
   constexpr double kCapacity = 4400;
   const Outcome outcome = Simulate({.rankers = 2500,
                                     .rate = kCapacity / 2,
@@ -77,7 +76,7 @@ TEST(QuietRankersTest, KnownGapThousandsKeepMostOfTheCapacityOnTimeUnderOverload
                                     .trouble = Trouble::kSurge,
                                     .surge = 3});
   EXPECT_EQ(outcome.failure, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(outcome.settled_on_time_rate, 0.8 * kCapacity), "settled_on_time_rate");
+  EXPECT_GE(outcome.settled_on_time_rate, 0.8 * kCapacity);
 }
 
 TEST(SlowRoutersTest, ThousandsOfRankersLeaveAnOverloadedRouter) {

@@ -117,6 +117,10 @@ void ScheduleTrouble(World& world) {
     plan.Pause(plan.Percent(50), 0, 2 * kPause);
     plan.Kill(plan.Percent(50) + kPause, 0);
   }
+  for (PeerId node = 0; trouble == Trouble::kLostZone && node < world.nodes.size(); node += World::kReplicas)
+    plan.Cut(plan.Percent(25), node, plan.Percent(50));
+  for (const auto& node : world.ReplicasOf(0)) node->slowness = world.scenario.hot_shard;
+  world.nodes.front()->slowness *= world.scenario.weak_node;
   if (world.scenario.jitter) AddJitter(plan, world);
   if (world.scenario.hiccups) AddHiccups(plan, world);
   if (trouble != Trouble::kSilentShard) return;

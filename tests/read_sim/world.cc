@@ -67,7 +67,7 @@ World::World(const Scenario& asked, bool print)
     std::vector<Machine*> cores(scenario.node_threads);
     for (size_t i = 0; i < cores.size(); ++i)
       cores[i] = &machines_[(node + (i * kReplicas)) % machines_.size()];
-    servers.push_back(nodes.emplace_back(std::make_unique<Node>(node, cores, scenario.wake_work)).get());
+    servers.push_back(nodes.emplace_back(std::make_unique<Node>(node, cores, scenario)).get());
     add_peer(first.routes.nodes, PeerKind::kNode, "node-");
   }
   for (uint32_t rank = 0; rank < scenario.routers; ++rank)
@@ -79,7 +79,7 @@ World::World(const Scenario& asked, bool print)
     servers.push_back(routers.emplace_back(std::make_unique<Router>(*this, rank)).get());
 }
 
-World::~World() = default;
+World::~World() { thread_log_hook = earlier_log_; }
 
 void World::Publish() {
   constexpr TableShape kShape{sizeof(uint64_t), ElementType::kUint8};

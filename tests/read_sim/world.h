@@ -6,10 +6,11 @@
 #include <span>
 #include <vector>
 
+#include "base/log_hook.h"
 #include "batch/routes.h"
-#include "calls/hedged_caller.h"
 #include "model/cut_over.h"
 #include "model/shard_call.h"
+#include "net/frame.h"
 #include "read_sim/machine.h"
 
 namespace sheaf::read_sim {
@@ -103,9 +104,14 @@ class World {
   Network network;
   CatalogPtr catalog;  // the newest
   Time disturbed_at;
-  HedgedCaller::Counters counters;
+  uint64_t calls = 0;  // by all readers
+  uint64_t hedges = 0;
 
  private:
+  const ThreadLogHook trace_log_ = [this](std::string_view /*level*/, std::string_view text) {
+    simulator.Trace("  log: ", text);
+  };
+  const ThreadLogHook* const earlier_log_ = std::exchange(thread_log_hook, &trace_log_);
   std::deque<Machine> machines_;
 
  public:
