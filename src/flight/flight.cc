@@ -53,7 +53,7 @@ bool Flight::Suits(const VersionRoutes& version, const PendingLookup& lookup, Ti
 const Flight::Rider& Flight::Board(PendingLookup& lookup) {
   riders_.reserve(std::bit_ceil(riders_.size() + 1));
   Rider& rider = riders_.emplace_back(std::move(lookup), members_);
-  lookup.done = nullptr;
+  lookup.done = nullptr;  // NOLINT(bugprone-use-after-move)
   ++aboard_;
   context_.pacing.Add();
   // A node that is cut off can bring a discarded version back into the view, sooner than the lease notices.
