@@ -148,6 +148,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 |---|---|---|---|---|
 | [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
 | [whole-copies](whole-copies.md) | 2027-01-09 | A publish waits for a third copy while that advances. | `src/control/durability.h` | Stands |
+| [spares-by-default](spares-by-default.md) | 2027-01-10 | The chart runs a spare in each zone. | `deploy/helm/sheaf` | Stands |
 | [inherited-holders](inherited-holders.md) | 2027-01-09 | Holders pass from version to version, and a lost one is replaced. | `src/control/holders.h` | Stands |
 | [one-test-of-fitness](one-test-of-fitness.md) | 2027-01-09 | One function says which nodes may take a duty. | `src/control/seating.h` | Stands |
 | [catalog-changes](catalog-changes.md) | 2027-01-07 | Only what changed is stored and sent. | `src/control/catalog_store.h`, `src/protocol/catalog_changes.h` | Stands |

@@ -110,7 +110,7 @@ class Life:
         self.publish()
         load = Load(self.release, last=partial(read_with_the_last_release, self.release))
         load.check(self.contents)
-        before = identities()
+        before = identities("controller,shard,router")
         run(*self.release.helm("upgrade", "--wait"))
         self.release.await_pods()
         assert not before & identities()
@@ -126,7 +126,7 @@ class Life:
     def install(self) -> None:
         self.release.add_volumes()
         run(*self.release.helm("install", "--set-string=shard.resources.requests.cpu=1000"))  # a slip
-        until(lambda: len(pods("shard")) == 3 * self.values["shards"], "the pending pods")
+        until(lambda: len(pods("shard")) == 3 * self.release.nodes_per_zone(), "the pending pods")
         run(*self.release.helm("upgrade"))
         await_job("sheaf-init-2")
         self.release.await_pods()
@@ -331,6 +331,22 @@ class Life:
         assert not again["founded"]
         assert again["id"] != founded
 
+    def lose_two_disks_after_a_publish_without_the_third(self) -> None:
+        """There is one shard, so only a spare can take the absent replica's copy."""
+        self.release.await_pods()
+        self.publish()
+        ((away, *others),) = seats_of(self.release.ask("status").json())
+        run("kubectl", "cordon", "machine-0")  # No pod comes back.
+        run("kubectl", "delete", "pod", away, "--now", "--wait=false")
+        until(lambda: pods().get(away, {}).get("status", {}).get("phase") == "Pending", "the replica's end")
+        self.publish()
+        run("kubectl", "delete", "pods", *others, "--now", "--wait=false")
+        until(lambda: sum(pod["status"]["phase"] == "Pending" for pod in pods().values()) == 3, "their end")
+        version = max(self.contents)
+        with sheaf.Client(self.release.path, connect_timeout_ms=PATIENCE_S * 1000) as client:
+            rows = client.snapshot(version).lookup({"user": ALL_IDS}, deadline_ms=30_000)["user"]
+        assert np.array_equal(rows, rows_of(self.contents[version], ALL_IDS))
+
 
 def do(step: Callable[[], None]) -> None:
     began = time.monotonic()
@@ -367,6 +383,7 @@ def live(life: Life) -> None:
     do(life.restart_the_last_replicas_alone)
     do(life.restore_snapshots)
     do(life.lose_every_volume_and_install_again)
+    do(life.lose_two_disks_after_a_publish_without_the_third)
 
 
 def main() -> None:

@@ -112,7 +112,7 @@ def restart_the_last_replicas_alone(release: Release, rows: Rows) -> None:
     run("kubectl", "scale", "--replicas=0", away[0])
     until(lambda: not pods("controller"), "the controllers' end")
     run("kubectl", "scale", "--replicas=0", *away[1:])
-    until(lambda: len(pods("shard")) == release.values["shards"], "the other zones' end")
+    until(lambda: len(pods("shard")) == release.nodes_per_zone(), "the other zones' end")
     before = identities("shard")
     run("kubectl", "delete", "pods", f"-l{ROLE}=shard", "--now", "--wait=false")
     until(lambda: not before & identities("shard"), "the old pods' end")

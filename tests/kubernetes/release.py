@@ -14,7 +14,7 @@ from typing import Any
 from tests.checker.service import PROGRAMS, ROOT, Service, eventually
 
 CHART = ROOT / "deploy/helm/sheaf"
-LAST_RELEASE = ROOT / "build/cb1553f8"  # run.sh builds it
+LAST_RELEASE = ROOT / "build/f33c41fc"  # run.sh builds it
 DOMAIN = "default.svc.cluster.local"
 ZONES = ("east", "north", "west")  # of machine-0, machine-1 and machine-2
 PATIENCE_S = 400
@@ -94,6 +94,10 @@ class Release(Service):
         self.values["images"] |= {"sheaf": imported_image(folder.parent / "images"), "pullPolicy": "Never"}
         self.values["shard"]["shareMachines"] = True
 
+    def nodes_per_zone(self) -> int:
+        """With the chart's default of one spare."""
+        return int(self.values["shards"]) + 1
+
     def helm(self, verb: str, *flags: str, chart: Path = CHART) -> list[str]:
         """The command, with the present values."""
         file = self.folder / "values.json"
@@ -112,7 +116,7 @@ class Release(Service):
                 "volumeBindingMode": "WaitForFirstConsumer",
             }
         ]
-        for zone in ZONES * (3 * self.values["shards"] + 3):
+        for zone in ZONES * (3 * self.nodes_per_zone() + 3):
             path = self.folder / "volumes" / uuid.uuid4().hex
             path.mkdir(parents=True)
             place = {"key": "topology.kubernetes.io/zone", "operator": "In", "values": [zone]}
@@ -172,5 +176,5 @@ class Release(Service):
         self.path.write_text(text.replace("/etc/sheaf-tls/", ""))
 
     def await_pods(self) -> None:
-        count = 3 * (2 + self.values["shards"] + self.values["router"].get("perZone", 1))
+        count = 3 * (2 + self.nodes_per_zone() + self.values["router"].get("perZone", 1))
         until(lambda: list(map(is_ready, pods().values())) == [True] * count, f"{count} ready pods")

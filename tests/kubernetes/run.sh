@@ -16,8 +16,8 @@ image_of() {
 image_of sleep infinity
 image_of etcd
 image_of kubectl
-scripts/build-commit.sh cb1553f8 sheaf
-build/cb1553f8/deploy/image/tree.sh build/cb1553f8/build/release "$folder/trees/last"
+scripts/build-commit.sh f33c41fc sheaf
+build/f33c41fc/deploy/image/tree.sh build/f33c41fc/build/release "$folder/trees/last"
 deploy/image/pack.sh "$folder/trees/last" localhost/sheaf:last "$folder/images/last.tar" sheaf
 rm -r "$folder/trees"
 deploy/image/pack.sh "$tree" localhost/sheaf:next "$folder/images/next.tar" sheaf

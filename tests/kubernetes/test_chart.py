@@ -42,8 +42,15 @@ def test_its_image_is_the_one_that_is_built() -> None:
     assert f'"localhost/sheaf:{run(PROGRAMS / "sheaf", "--version").split()[1]}"' in render()
 
 
+@pytest.mark.parametrize("shards", [1, 4])
+def test_each_zone_has_a_spare_to_take_an_absent_replicas_copy(shards: int) -> None:
+    rendered = render(f"shards={shards}")
+    for zone in "abc":
+        assert f"replicas: {shards + 1}\n" in one_object(rendered, f"\n  name: release-name-shard-{zone}\n")
+
+
 def test_540_nodes_roll_in_three_steps() -> None:
-    rendered = render("shards=180")
+    rendered = render("shards=180", "shard.sparesPerZone=0")
     assert rendered.count("replicas: 180") == rendered.count('"safe-to-stop"') == 3
     assert "helm.sh/hook: post-upgrade,post-rollback" in rendered
 
@@ -55,8 +62,8 @@ def test_budgets_name_how_many_pods_must_stay() -> None:
         budgets = [one_object(rendered, start + role) for role in ("shard", "router", "controller", "etcd")]
         return [int(number) for budget in budgets for number in re.findall(r"minAvailable: (\d+)", budget)]
 
-    assert minimums() == [11, 5, 2, 2]
-    assert minimums("shard.drainZone=b") == [8, 4, 2, 2]
+    assert minimums() == [14, 5, 2, 2]
+    assert minimums("shard.drainZone=b") == [10, 4, 2, 2]
 
 
 def test_without_init_no_node_starts_until_it_is_known_whether_to_stamp_its_volume() -> None:

@@ -7,7 +7,7 @@ images:
   pullPolicy: IfNotPresent
   pullSecrets: []
 
-# Each of three zones runs one shard node for each shard. To grow, raise this and run `sheaf rebalance --shards N`.
+# Each of three zones runs one shard node for each shard, and a spare. To grow, raise this and run `sheaf rebalance --shards N`.
 shards: 1
 # Three values of the machines' zoneLabel. With none, Sheaf's zones are a, b and c. They share no machine, and
 # the scheduler tries to keep them in different real zones.
@@ -33,7 +33,7 @@ tls:
 
 # In each role, `config` takes further keys of its configuration file. A change of podAnnotations restarts it safely.
 shard:
-  sparesPerZone: 0
+  sparesPerZone: 1      # with none, a version that is published while a node is away can have only two copies
   shareMachines: false  # lets one zone's nodes share a machine
   drainZone: ""         # this zone's nodes may all be evicted at once, and no others
   allowShrink: false    # set it once the nodes that an upgrade removes are drained
