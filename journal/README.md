@@ -36,6 +36,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [verdicts-and-their-evidence](verdicts-and-their-evidence.md) | 2027-01-09 | A reader's outage follows from present facts, it keeps a model from its first answer, and its searches back off. | `src/engine/directory.h` | Stands |
 | [view-simulation](view-simulation.md) | 2027-01-09 | A simulation runs the real `Directory`, and compares running readers with new ones. | `tests/view_sim` | Stands |
 | [datagram-keys](datagram-keys.md) | 2027-01-10 | A server derives each reader's keys from its own secret, and judges three certificates for each pass. | `src/wire/pass.h` | Stands |
+| [datagram-transport](datagram-transport.md) | 2027-01-10 | Servers keep replies for a moment, silence brings only a question, and each call answers for its share of the window. | `src/wire/datagram_transport.h` | Off by default |
 | [one-read-call](one-read-call.md) | 2027-01-07 | Routers and shard nodes answer one call, pinned by a version's identity. | `src/model/shard_call.h`, `src/engine` | Stands |
 | [answers-in-doubt](answers-in-doubt.md) | 2027-01-08 | An answer is marked unless a server under lease confirmed its version. | `src/engine/pending_batch.h`, `tests/checker/freshness.py` | Stands |
 | [batching](batching.md) | 2027-01-05 | One queue, and one call to a shard for a whole batch. | `src/engine/lookup_queue.h` | Stands; [the read policy](read-policy.md) sizes the batches |

@@ -44,4 +44,9 @@ struct NodeConfig : ClusterConfig {
   Result<Security> LoadSecurity(Role role) const;
 };
 
+// A shard node's or router's: whether it also takes read calls over UDP, on the port of `listen`. That spares
+// readers a connection to each server, and both sides TCP's work. It is off because no client sends datagrams
+// yet. Turn it on when one does, and has won the comparison of journal/datagram-transport.md.
+inline bool TakesDatagrams(const ConfigFile& file) { return file.Boolean("datagrams", false); }
+
 }  // namespace sheaf

@@ -104,7 +104,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
   store_loop_.Post([] { RunInShortTurns(0); });
   while (serving_loops_.size() < settings.threads)
     serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
-  AddRoutes();
+  AddRoutes(settings.datagrams);
   if (settings.reachability != nullptr) settings.reachability->Route(*server_);
 }
 
@@ -120,6 +120,7 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
   Status status;
   agent_loop_.Call([&] {
     status = server_->Listen(settings.listen);
+    if (status.ok() && datagrams_) status = datagrams_->Listen(server_->address());
     if (status.ok()) status = agent_.Start();
   });
   SHEAF_TRY(status);
@@ -135,18 +136,23 @@ Status ShardServer::Stop() {
   if (!stopping_.exchange(true)) {
     http_.reset();
     server_.reset();
+    datagrams_.reset();
     for (EventLoop* loop : {&agent_loop_, &bulk_loop_, &store_loop_, &catalog_loop_}) loop->Stop();
   }
   return halt_cause_;
 }
 
-void ShardServer::AddRoutes() {
+void ShardServer::AddRoutes(bool datagrams) {
   std::vector<EventLoop*> serving;
   serving.reserve(serving_loops_.size());
   for (const auto& loop : serving_loops_) serving.push_back(loop.get());
 
-  server_->Handle(kShardCall, kReadRight | kNodeRight,
-                  std::bind_front(ServeCall, std::cref(agent_.read_path())), serving);
+  const Server::Handler on_call = std::bind_front(ServeCall, std::cref(agent_.read_path()));
+  server_->Handle(kShardCall, kReadRight | kNodeRight, on_call, serving);
+  if (datagrams) {
+    datagrams_.emplace(agent_loop_, *server_, security_,
+                       DatagramServer::Options{serving, on_call, [this] { return Members(); }});
+  }
   // A reader's connection may begin with this.
   RouteToAgent(kGetView, kAnyRight, serving);
 
@@ -165,6 +171,13 @@ void ShardServer::AddRoutes() {
   // Readers and writers may have connected before the first version, and name its identity anyway.
   server_->AllowUnfounded(
       {kGetView, kShardCall, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing, kScanTable});
+}
+
+std::vector<std::string> ShardServer::Members() const {
+  std::vector<std::string> addresses;
+  for (const auto& [name, member] : agent_.catalog().members) addresses.push_back(member.node.info.address);
+  for (const NodeInfo& router : agent_.catalog().routers) addresses.push_back(router.address);
+  return addresses;
 }
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {

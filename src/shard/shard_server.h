@@ -12,6 +12,7 @@
 #include "net/server.h"
 #include "protocol/reachability.h"
 #include "shard/node_agent.h"
+#include "wire/datagram_server.h"
 
 namespace sheaf {
 
@@ -21,6 +22,7 @@ struct ShardSettings {
   std::string http_listen;  // may be empty
   std::string data_dir;
   size_t threads = 1;
+  bool datagrams = false;                // see TakesDatagrams()
   Reachability* reachability = nullptr;  // one whose calls the server answers
 };
 
@@ -47,7 +49,8 @@ class ShardServer final : private NodeHost {
               std::function<void()> on_halt);
 
   Status Open(const ShardSettings& settings, const Security& security);
-  void AddRoutes();
+  void AddRoutes(bool datagrams);
+  std::vector<std::string> Members() const;
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
 
   Time Now() const override;
@@ -81,6 +84,7 @@ class ShardServer final : private NodeHost {
   RpcClient upload_client_;
   std::unique_ptr<Server> server_;
   const std::shared_ptr<Callers> callers_ = server_->callers();
+  std::optional<DatagramServer> datagrams_;
   std::unique_ptr<HttpEndpoint> http_;
   std::string address_;
 
