@@ -28,7 +28,7 @@ def frame(kind: int, payload: bytes) -> bytes:
 
 
 def hello(size: int = 64) -> bytes:
-    fields = record() + struct.pack("<IIB", 2, 3, 1)
+    fields = record() + struct.pack("<IIB", 4, 5, 1)
     return frame(HELLO, record(fields.ljust(size - 4, b"\0")))
 
 
