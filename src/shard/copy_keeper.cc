@@ -59,15 +59,15 @@ std::vector<uint64_t> CountPatchedRows(ShardStore& store, const SealSpec& spec) 
 }  // namespace
 
 CopyKeeper::CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link,
-                       DraftIntake& intake, ShardStore& store, const std::vector<CopyKey>& keys,
-                       std::function<void()> on_change)
+                       DraftIntake& intake, Census& census, ShardStore& store,
+                       const std::vector<CopyKey>& keys, std::function<void()> on_change)
     : context_(context),
       catalogs_(catalogs),
       link_(link),
       intake_(intake),
       store_(store),
       on_change_(std::move(on_change)),
-      gate_(context, catalogs, std::bind_front(&CopyKeeper::HasSurvived, this), on_change_),
+      gate_(context, catalogs, census, std::bind_front(&CopyKeeper::HasSurvived, this), on_change_),
       loaded_at_(context.host.Now()),
       unserved_(store.ListUnserved()) {
   for (const CopyKey& key : keys) Hold(*store.Find(key));

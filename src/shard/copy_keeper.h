@@ -44,7 +44,8 @@ class CopyKeeper {
 
   // `keys` lists the store's copies. `on_change` must lead to a call of Reconcile.
   CopyKeeper(NodeContext& context, CatalogKeeper& catalogs, const ControllerLink& link, DraftIntake& intake,
-             ShardStore& store, const std::vector<CopyKey>& keys, std::function<void()> on_change);
+             Census& census, ShardStore& store, const std::vector<CopyKey>& keys,
+             std::function<void()> on_change);
 
   // Starts whatever seals, fetches and deletions are due.
   void Reconcile();

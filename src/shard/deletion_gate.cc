@@ -1,6 +1,7 @@
 #include "shard/deletion_gate.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace sheaf {
 namespace {
@@ -12,9 +13,13 @@ constexpr size_t kCopiesElsewhere = 2;
 
 }  // namespace
 
-DeletionGate::DeletionGate(NodeContext& context, const CatalogKeeper& catalogs,
+DeletionGate::DeletionGate(NodeContext& context, const CatalogKeeper& catalogs, Census& census,
                            std::function<bool(const CopyKey&)> holds, std::function<void()> on_change)
-    : context_(context), catalogs_(catalogs), holds_(std::move(holds)), on_change_(std::move(on_change)) {}
+    : context_(context),
+      catalogs_(catalogs),
+      census_(census),
+      holds_(std::move(holds)),
+      on_change_(std::move(on_change)) {}
 
 DeletionGate::Origin::Origin(const Manifest& manifest, uint64_t candidate_number)
     : model(manifest.model), held(manifest.held), least_number(candidate_number), plan(manifest.plan) {
@@ -37,6 +42,8 @@ void DeletionGate::Review(const std::set<CopyKey>& on_disk) {
   const Catalog& catalog = catalogs_.known();
   if (std::exchange(stamp_, catalog.stamp) != catalog.stamp) {
     confirmed_.clear();
+    counted_until_.clear();
+    counting_.clear();
     resting_.clear();
   }
   std::erase_if(refused_since_, [&](const auto& entry) {
@@ -82,25 +89,36 @@ bool DeletionGate::HasSuccessor(const CopyKey& key) {
     if (known && current->manifest.model != origin->second.model) continue;
     if (known && current->manifest.number < origin->second.least_number) return true;
     const bool rows_stayed = known && origin->second.IsPlacedAs(current->manifest);
-    for (uint32_t shard = 0; shard < current->holders.size(); ++shard) {
-      if ((shard == key.shard || !rows_stayed) && !Exists(*current, shard, shard == key.shard))
-        all_exist = false;
-    }
+    if (key.shard < current->holders.size() && !Exists(*current, key.shard)) all_exist = false;
+    if (!rows_stayed && !OtherShardsExist(*current, key.shard)) all_exist = false;
   }
   return all_exist;
 }
 
-// Other shards' holders are asked in turn, or each node would call every other after a rebalance.
-bool DeletionGate::Exists(const VersionRecord& version, uint32_t shard, bool asks_all) {
+bool DeletionGate::Exists(const VersionRecord& version, uint32_t shard) {
   const CopyKey key{version.manifest.identity, shard};
-  if (holds_(key)) return true;
-  const std::vector<std::string>& holders = version.holders[shard];
-  if (asks_all || holders.empty()) return CountConfirmed(holders, key, /*as_successor=*/true) > 0;
-  std::vector<std::string> asked;
-  std::ranges::copy_if(holders, std::back_inserter(asked),
-                       [&](const std::string& name) { return confirmed_.contains({name, key}); });
-  return CountConfirmed(asked, key, /*as_successor=*/true) > 0 ||
-         CountConfirmed({holders[rounds_ % holders.size()]}, key, /*as_successor=*/true) > 0;
+  return holds_(key) || CountConfirmed(version.holders[shard], key, /*as_successor=*/true) > 0;
+}
+
+bool DeletionGate::OtherShardsExist(const VersionRecord& version, uint32_t own_shard) {
+  const Uid& identity = version.manifest.identity;
+  const Time now = context_.host.Now();
+  const auto exists = [&](uint32_t shard) {
+    const auto counted = counted_until_.find({identity, shard});
+    return shard == own_shard || (counted != counted_until_.end() && now < counted->second) ||
+           holds_({identity, shard});
+  };
+  if (std::ranges::all_of(std::views::iota(size_t{0}, version.holders.size()), exists)) return true;
+  if (!counting_.insert(identity).second) return false;
+  census_.Take(version, own_shard, [this, identity, stamp = stamp_, now](const ExistingShards& found) {
+    if (stamp != stamp_) return;
+    for (const uint32_t shard : found.shards) counted_until_[{identity, shard}] = now + kConfirmationLife;
+    context_.host.After(kPauseBetweenQuestions, [this, identity, stamp] {
+      if (stamp == stamp_ && counting_.erase(identity) == 1) on_change_();
+    });
+    on_change_();
+  });
+  return false;
 }
 
 bool DeletionGate::IsSafeElsewhere(const Duty& duty) {
@@ -136,7 +154,6 @@ void DeletionGate::AskSoon() {
     for (const auto& [name, keys] : std::exchange(questions_, {})) Ask(name, keys);
     context_.host.After(kPauseBetweenQuestions, [this] {
       resting_.clear();
-      ++rounds_;
       on_change_();
     });
   });

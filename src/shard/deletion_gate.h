@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "shard/catalog_keeper.h"
+#include "shard/census.h"
 #include "shard/duty.h"
 #include "shard/peer_messages.h"
 
@@ -19,7 +20,8 @@ namespace sheaf {
 //
 //   released   every replica of the shard confirms that it holds the same version
 //   retired    this node or another holds that shard of the model's current version; or, if rows may have
-//              changed shards since, each of its shards. An empty copy counts only if it ShowsSurvival.
+//              changed shards since, each of its shards, as a Census shows. An empty copy counts only
+//              if it ShowsSurvival.
 //
 // Nothing takes the place of an aborted draft, a held version that cannot have been promoted, a dropped
 // model, or a history that an administrator has discarded.
@@ -29,8 +31,8 @@ namespace sheaf {
 class DeletionGate {
  public:
   // `holds` says whether this node has a copy that it may not delete. `on_change` must lead to a new review.
-  DeletionGate(NodeContext& context, const CatalogKeeper& catalogs, std::function<bool(const CopyKey&)> holds,
-               std::function<void()> on_change);
+  DeletionGate(NodeContext& context, const CatalogKeeper& catalogs, Census& census,
+               std::function<bool(const CopyKey&)> holds, std::function<void()> on_change);
 
   // For a copy that may have been published, by what is stored with it.
   void Learn(const Manifest& manifest);
@@ -71,23 +73,26 @@ class DeletionGate {
   };
 
   bool HasSuccessor(const CopyKey& key);
-  bool Exists(const VersionRecord& version, uint32_t shard, bool asks_all);
+  bool Exists(const VersionRecord& version, uint32_t shard);
+  bool OtherShardsExist(const VersionRecord& version, uint32_t own_shard);
   size_t CountConfirmed(const std::vector<std::string>& names, const CopyKey& key, bool as_successor = false);
   void AskSoon();
   void Ask(const std::string& name, const std::set<CopyKey>& keys);
 
   NodeContext& context_;
   const CatalogKeeper& catalogs_;
+  Census& census_;
   std::function<bool(const CopyKey&)> holds_;
   std::function<void()> on_change_;
 
   std::map<Uid, Origin> origins_;
   std::map<CopyKey, Time> refused_since_;
-  uint64_t rounds_ = 0;  // of questions
 
-  CatalogStamp stamp_;  // under which the next two were asked
+  CatalogStamp stamp_;  // under which the next four were asked
   std::map<std::pair<std::string, CopyKey>, Confirmation> confirmed_;
-  std::set<std::string> resting_;                       // peers that were asked a moment ago
+  std::map<CopyKey, Time> counted_until_;  // those that a census has found
+  std::set<Uid> counting_;                 // versions whose census is under way, or has just ended
+  std::set<std::string> resting_;          // peers that were asked a moment ago
   std::map<std::string, std::set<CopyKey>> questions_;  // about to be sent
 };
 

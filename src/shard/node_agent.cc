@@ -61,7 +61,8 @@ struct NodeAgent::Holdings {
   Holdings(NodeAgent& agent, std::unique_ptr<ShardStore> loaded, const std::vector<CopyKey>& keys)
       : store(std::move(loaded)),
         intake(agent.context_, agent.catalogs_, *store, agent.inlets_, [&agent] { agent.Reconcile(); }),
-        copies(agent.context_, agent.catalogs_, agent.link_, intake, *store, keys,
+        census(agent.context_, agent.catalogs_, std::bind_front(&NodeAgent::Confirm, &agent)),
+        copies(agent.context_, agent.catalogs_, agent.link_, intake, census, *store, keys,
                [&agent] { agent.Reconcile(); }),
         catch_up(agent.context_, agent.catalogs_, agent.link_, copies, intake),
         rebalancer(agent.context_, agent.catalogs_, agent.link_, copies, agent.read_path_),
@@ -70,6 +71,7 @@ struct NodeAgent::Holdings {
 
   std::unique_ptr<ShardStore> store;
   DraftIntake intake;
+  Census census;
   CopyKeeper copies;
   CatchUp catch_up;
   Rebalancer rebalancer;
@@ -581,6 +583,11 @@ Status NodeAgent::DispatchToHoldings(uint16_t type, const Bytes& request, const 
     case kConfirmCopies: {
       SHEAF_ASSIGN(auto message, DecodeRequest<NodeCopies>(request));
       reply(Encode(Confirm(std::move(message))));
+      return {};
+    }
+    case kTakeCensus: {
+      SHEAF_ASSIGN(const auto question, DecodeRequest<CensusQuestion>(request));
+      holdings_->census.OnAsked(question, [reply](const ExistingShards& found) { reply(Encode(found)); });
       return {};
     }
     case kScanCopy:

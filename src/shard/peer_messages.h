@@ -20,6 +20,7 @@ inline constexpr uint16_t kKeepCopies = 903;       // KeepCopies -> Empty, or kN
 inline constexpr uint16_t kConfirmCopies = 904;    // NodeCopies -> NodeCopies
 inline constexpr uint16_t kReplayUpload = 905;     // ReplayUpload -> ReplayedRows, or kNotFound
 inline constexpr uint16_t kListUploads = 906;      // a draft's CopyKey -> UploadList
+inline constexpr uint16_t kTakeCensus = 907;       // CensusQuestion -> ExistingShards; since level 5
 // 910 and 911 are in protocol/process_token.h.
 
 inline constexpr Duration kKeepCopiesFor = 10s;
@@ -69,6 +70,20 @@ struct NodeCopies {
   std::vector<CopyKey> keys;
   std::set<CopyKey> remade;  // those of them for which ShowsSurvival does not hold
   SHEAF_FIELDS(node, keys, remade)
+};
+
+// See Census.
+struct CensusQuestion {
+  Uid version;
+  std::optional<uint32_t> group;  // by its first shard; without one, all shards
+  SHEAF_FIELDS(version, group)
+
+  auto operator<=>(const CensusQuestion&) const = default;
+};
+
+struct ExistingShards {
+  std::set<uint32_t> shards;
+  SHEAF_FIELDS(shards)
 };
 
 // A chunk does not depend on the one before, so any node that holds the copy and the base can send the next.

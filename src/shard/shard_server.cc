@@ -165,6 +165,7 @@ void ShardServer::AddRoutes(bool datagrams) {
   RouteToAgent(kKeepCopies, kNodeRight, {});
   RouteToAgent(kListUploads, kNodeRight, {});
   RouteToAgent(kConfirmCopies, kNodeRight, {});
+  RouteToAgent(kTakeCensus, kNodeRight, {});
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
   RouteToAgent(kReplayUpload, kNodeRight, {&bulk_loop_});
   RouteToAgent(kScanTable, kPublishRight, {&bulk_loop_});

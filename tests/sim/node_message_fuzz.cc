@@ -42,6 +42,7 @@ std::vector<Message> Script() {
   add(kGetView, GetViewRequest());
   add(kFindCopy, FindCopy{{versions[1]}, {versions[0]}});
   add(kScanCopy, ScanCopy{{versions[1]}, {"table"}, versions[0], {"table"}, {}, 100});
+  add(kTakeCensus, CensusQuestion{versions[1]});
   script.push_back({kShardCall, CallFor(versions[1], {1, 7, 8})});
   control.RetireOldest();
   add(kCompareCatalogs, control.News());
