@@ -24,6 +24,7 @@ All passed with these fixes, and with [the trust in a witness that stayed](bugs/
 ## One that fails
 
 Once that trust was undone, 2000192 failed: a serial that was taken is free again. Two of three nodes have swapped addresses and gone back to old disks, and etcd is lost. The leader takes the third node's newer catalog for a clone's.
-That is the reopened bug, with no operator's slip. No version had been published in that run. `Simulation.KnownGapOldDisksAtNewAddresses…` pins the seed, and no assertion was changed.
+That is the reopened bug, with no operator's slip. No version had been published in that run. `Simulation.KnownGapOldDisksAtNewAddresses…` pinned the seed, and no assertion was changed.
+When [gossip changed](upkeep-below-lookups.md), that seed drew other faults. `RecoveryTest.KnownGapOldDisksAtNewAddresses…` now scripts the case.
 
 Believing the witness only when the others have moved since their own catalogs would pass it, by reading. It would also let a clone's witness replace the rows of live nodes that have moved, so it was not tried.

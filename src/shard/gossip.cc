@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/node_place.h"
+#include "protocol/write_messages.h"
 
 namespace sheaf {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kHeadStartForControllers = 200ms;
 constexpr Duration kRoundInterval = 1s;
 constexpr Duration kLongestStrangersInterval = 30s;
+constexpr Duration kLongestElection = 10s;
 constexpr Duration kWitnessesWordLasts = 10s;
 constexpr size_t kNeighboursAsked = 4;
 constexpr size_t kMembersAsked = 4;
@@ -257,13 +259,12 @@ void Gossip::Answers::Add(const Uid& from_disk, Time asked_at, bool abstains, bo
 
 std::set<std::string> Gossip::ChooseWitnesses() const {
   std::set<std::string> addresses;
-  for (const auto& [name, member] : catalogs_.known().members) {
-    const auto is_among = [&](const std::vector<WitnessId>& group) {
-      return std::ranges::count(group, name, &WitnessId::name) > 0;
-    };
-    if ((is_among(catalogs_.known().witnesses) || is_among(catalogs_.known().incoming)) &&
-        name != context_.name()) {
-      addresses.insert(member.node.info.address);
+  const Catalog& known = catalogs_.known();
+  for (const auto* group : {&known.witnesses, &known.incoming}) {
+    for (const WitnessId& witness : *group) {
+      const auto member = known.members.find(witness.name);
+      if (member != known.members.end() && witness.name != context_.name())
+        addresses.insert(member->second.node.info.address);
     }
   }
   return addresses;
@@ -323,13 +324,20 @@ void Gossip::BeginRound() {
     if (!link_.is_late()) lonely_rounds_ = kMostLonelyRounds;
     strangers_at_ = {};
     strangers_interval_ = {};
-    if (!link_.is_late()) return context_.host.After(kRoundInterval, [this] { BeginRound(); });
+    strangers_wait_until_ =
+        context_.host.Now() + kLongestElection +
+        (context_.random.Below((kLongestStrangersInterval - kLongestElection) / 1ms) * 1ms);
+    if (!link_.is_late()) {
+      PingNext();
+      return context_.host.After(kRoundInterval, [this] { BeginRound(); });
+    }
   }
   const auto round = std::make_shared<Round>();
-  std::set<std::string> neighbours = ChooseNeighbours();
+  std::set<std::string> neighbours = Sample(ListNeighbours(), kNeighboursAsked);
   neighbours.merge(ChooseWitnesses());
   for (const std::string& address : neighbours) Ask(address, false, round);
-  if (context_.host.Now() >= strangers_at_) {
+  const Time now = context_.host.Now();
+  if (now >= strangers_at_ && (now >= strangers_wait_until_ || round_began_ >= LeaseEnd())) {
     round->asked_strangers = true;
     for (const std::string& address : ChooseStrangers()) {
       if (!neighbours.contains(address)) Ask(address, true, round);
@@ -338,6 +346,16 @@ void Gossip::BeginRound() {
   if (round->pending > 0) return;
   if (catalogs_.known().members.size() == 1) lonely_rounds_ = 0;
   EndRound({.anyone_answered = true});
+}
+
+// One in each round comes to all of them well before a connection counts as idle.
+void Gossip::PingNext() {
+  std::set<std::string> addresses = ListNeighbours();
+  addresses.merge(ChooseWitnesses());
+  if (addresses.empty()) return;
+  const auto next = addresses.upper_bound(pinged_);
+  pinged_ = next == addresses.end() ? *addresses.begin() : *next;
+  context_.host.Call(pinged_, kWriterPing, Encode(Empty()), kCompareTimeout, [](const Result<Bytes>&) {});
 }
 
 void Gossip::Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round) {
@@ -399,7 +417,7 @@ void Gossip::EndRound(const Round& round) {
   context_.host.After(compared_ ? kRoundInterval : kHeadStartForControllers, [this] { BeginRound(); });
 }
 
-std::set<std::string> Gossip::ChooseNeighbours() {
+std::set<std::string> Gossip::ListNeighbours() const {
   const Catalog& catalog = catalogs_.known();
   std::set<std::string> addresses;
   const auto add_groups_with_self = [&](const Holders& groups) {
@@ -413,7 +431,7 @@ std::set<std::string> Gossip::ChooseNeighbours() {
   };
   add_groups_with_self(catalog.replicas);
   for (const VersionRecord* current : catalog.CurrentVersions()) add_groups_with_self(current->holders);
-  return Sample(addresses, kNeighboursAsked);
+  return addresses;
 }
 
 std::set<std::string> Gossip::ChooseStrangers() {

@@ -15,10 +15,13 @@
 
 namespace sheaf {
 
-// A node that has a leader to vouch for its catalog sends nothing. One that has none compares catalogs each
-// second with its neighbours, the other holders of its shards, and less and less often with a few strangers:
-// other members, and the seeds. It also asks the catalog's witnesses, in each round. Whichever side is
-// behind takes the other's catalog.
+// A node that has no leader to vouch for its catalog compares catalogs each second with the catalog's
+// witnesses and its neighbours, the other holders of its shards. Less and less often it also asks a few
+// strangers: other members, and the seeds. Whichever side is behind takes the other's catalog.
+//
+// All nodes miss a leader at the same moment, and must not all dial then. So while a node has a leader, it
+// keeps its connections to the witnesses and its neighbours open with pings. And while it still has a lease,
+// its first strangers wait for a random time, which outlasts an election.
 //
 // A node that has no cluster yet takes a peer's for its own only if no seed is of another, and a
 // caller's only if that has a seed, or the node itself, for a witness.
@@ -93,6 +96,7 @@ class Gossip {
 
   CatalogNews Compare(const CatalogNews& news);
   void BeginRound();
+  void PingNext();
   void Ask(const std::string& address, bool stranger, const std::shared_ptr<Round>& round);
   void EndRound(const Round& round);
   void NoteAnswer(const std::string& address, const CatalogNews& theirs, Time asked_at);
@@ -116,7 +120,7 @@ class Gossip {
   std::set<std::string> ChooseWitnesses() const;
   void Learn(const CatalogNews& news);
   bool MayJoin(const CatalogNews& news);
-  std::set<std::string> ChooseNeighbours();
+  std::set<std::string> ListNeighbours() const;
   std::set<std::string> ChooseStrangers();
   std::set<std::string> KeepSome(std::set<std::string> addresses, size_t count);
   std::set<std::string> Sample(const std::set<std::string>& addresses, size_t count);
@@ -138,6 +142,8 @@ class Gossip {
   PeerLeases leases_;
   Time seed_agrees_until_;
   bool heir_among_seeds_ = false;  // since a leader last vouched for the node
+  std::string pinged_;             // the last address
+  Time strangers_wait_until_;      // if it has a lease
   Time strangers_at_;
   Duration strangers_interval_{};
   std::map<std::string, uint32_t> strangers_;  // those in use, and their timeouts in a row

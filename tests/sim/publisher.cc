@@ -125,6 +125,14 @@ void Publisher::RollBack(uint64_t number) {
   Take(std::move(intent));
 }
 
+void Publisher::Rebalance(uint32_t lanes) {
+  Intent intent = BlankIntent();
+  intent.request.kind = DraftKind::kRebalance;
+  intent.request.lanes = lanes;
+  intent.request.traffic = {.requests = 1, .ids = {{kTables[0], 100}, {kTables[1], 50}}};
+  Take(std::move(intent));
+}
+
 Intent Publisher::BlankIntent() { return {.request = {.key = Cat(name_, '-', ++intents_made_)}}; }
 
 Intent Publisher::Replacement(const std::string& table) {

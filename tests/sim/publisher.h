@@ -29,6 +29,7 @@ class Publisher {
   void BuildOn(uint64_t base);  // changes a table that those two do not
   void RepeatRows();            // that it last published, with other metadata
   void RollBack(uint64_t number);
+  void Rebalance(uint32_t lanes);
 
   bool idle() const { return !intent_; }
   // How the last intent ended.

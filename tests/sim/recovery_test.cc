@@ -346,6 +346,38 @@ TEST_P(RecoveryTest, KnownGapWitnessesThatWentBackMarkTheirAnswersWhileNoControl
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(world_->nodes[0]->health())), "MayBeStale");
 }
 
+// Open: journal/seeds-that-fail.md.
+TEST_P(RecoveryTest, KnownGapOldDisksAtNewAddressesDoNotOutvoteAWitnessWhileEtcdIsLost) {
+  Found({.shards = 1, .replicas = 3});
+  const Names moved = {Seated(0)[0], Seated(0)[1]};
+  std::map<std::string, MemoryEnv> backups;
+  for (const std::string& name : moved) backups[name].CopyFrom(Node(name).disk());
+  ASSERT_EQ(Publish(), 2);
+  Wait();
+  world_->checker.GiveUpVersionsAfter(1);
+  world_->ExpectLostHistories();
+  Kill(AllBut({}));
+  for (const std::string& name : moved) {
+    Destroy(name);
+    Node(name).disk().CopyFrom(backups[name]);
+  }
+  const std::string address = Node(moved[0]).address();
+  Node(moved[0]).set_address(Node(moved[1]).address());
+  Node(moved[1]).set_address(address);
+  ReplaceEtcd();
+  const std::string stayed = AllBut(moved).front();
+  for (const std::string& name : moved) {
+    world_->network.Cut(name, stayed);
+    world_->network.Cut(stayed, name);
+  }
+  Start(moved);
+  Wait();
+  Start({stayed});
+  Wait();
+  const uint64_t published = (*CatalogStore::Peek(world_->etcd))->stamp.published;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(published, 2), "published");
+}
+
 // Open, since its loss may have been accepted meanwhile, as in the next:
 // journal/histories-that-look-alike.md.
 TEST_P(RecoveryTest, KnownGapPublishingOutlastsAFreezeOrAMoveBesideADeadWitness) {

@@ -160,6 +160,7 @@ void SimNode::RunJob(const Task& work, const Task& done) {
 void SimNode::Call(const std::string& address, uint16_t type, Bytes request, Duration timeout,
                    ReplyTask done) {
   if (type == kWriteRows || type == kFinishUpload) uploads_to_.insert(address);
+  called_.insert(address);
   most_uploads_ = std::max(most_uploads_, uploads_to_.size());
   network_.Call(life_, address, type, request, timeout,
                 [this, done = std::move(done)](const Result<Bytes>& reply) {

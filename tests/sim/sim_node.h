@@ -66,6 +66,8 @@ class SimNode final : private NodeHost {
   const CatalogStamp& witnessed() const { return witnessed_; }
   // The most nodes that it has had connections to at once, to send them rows.
   size_t most_uploads() const { return most_uploads_; }
+  // The addresses that it has called since this was last asked.
+  std::set<std::string> TakeCalled() { return std::exchange(called_, {}); }
   // Whether the running node answers for the copy.
   bool Serves(const CopyKey& key) const;
 
@@ -108,6 +110,7 @@ class SimNode final : private NodeHost {
   std::array<Time, 3> lane_free_at_{};
   std::set<std::string> uploads_to_;
   size_t most_uploads_ = 0;
+  std::set<std::string> called_;
   CatalogStamp shown_;
   CatalogStamp witnessed_;
   Health health_ = Health::kCutOff;

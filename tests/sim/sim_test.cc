@@ -1,5 +1,4 @@
 // A few seeds, quick enough for the sanitizers. The `simulation` test runs hundreds.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/simulation.h"
@@ -61,11 +60,6 @@ TEST(Simulation, ABlackoutSparesTheLastRecordOfASave) { EXPECT_EQ(Simulate(20008
 
 TEST(Simulation, SeedsThatOnceFailedPass) {
   for (const uint64_t seed : {1001012, 5000812, 5000893, 5001385, 5001483, 9000060}) ExpectToPass(seed, 1);
-}
-
-// Open: journal/seeds-that-fail.md.
-TEST(Simulation, KnownGapOldDisksAtNewAddressesDoNotOutvoteAWitnessWhileEtcdIsLost) {
-  EXPECT_NONFATAL_FAILURE(ExpectToPass(2000192, 1), "is free again");
 }
 
 TEST(Simulation, TakesNoStatusFromAPausedController) {
