@@ -213,7 +213,6 @@ void Links::Dial(PeerId peer) {
   handlers.on_frame = [this, peer](Connection&, Frame frame) {
     if (uint32_t& owed = links_[peer].replies_owed; owed > 0 && --owed == 0) std::erase(owing_, peer);
     if (wanted_.ration) NoteReply(links_[peer], Now());
-    pacer_.NoteWork(loop_.turn_began());
     const bool is_broken = frame.health != Health::kServing && frame.health != Health::kOverloaded;
     caller_.OnReply(peer, std::move(frame), Now());
     if (is_broken) DialAsNeeded();
@@ -221,7 +220,6 @@ void Links::Dial(PeerId peer) {
   };
   handlers.on_close = [this, peer](const Status& why) { OnFailure(peer, why); };
   handlers.on_open = [this, peer](Connection&) { OnOpen(peer); };
-  handlers.pacer = &pacer_;
   const Role role = link.peer.kind == PeerKind::kRouter ? Role::kRouter : Role::kShard;
   auto dialled = Connection::Dial(loop_, link.peer.info.address, security_, std::move(handlers),
                                   {.expected = AnyOf(role), .purpose = kShardCall});

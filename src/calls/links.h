@@ -11,7 +11,6 @@
 #include "calls/hedged_caller.h"
 #include "net/backoff.h"
 #include "net/connection.h"
-#include "net/handshake_pacer.h"
 #include "sheaf/metrics.h"
 
 namespace sheaf {
@@ -123,7 +122,6 @@ class Links final : private HedgedCaller::Transport {
   Owner& owner_;
   const Security security_;
   HedgedCaller caller_;
-  HandshakePacer pacer_{loop_};
   std::vector<Link> links_;      // by PeerId
   std::vector<PeerId> owing_;    // whose replies_owed is not 0
   std::vector<PeerId> to_read_;  // kept for its memory

@@ -10,9 +10,9 @@
 #include "base/cpu.h"
 #include "base/status.h"
 #include "net/dialler.h"
+#include "net/handshake.h"
 #include "net/keyring.h"
 #include "net/tls_records.h"
-#include "net/tls_stream.h"
 
 namespace sheaf {
 namespace {
@@ -70,6 +70,7 @@ void Connection::DropSocket() {
   if (const Buffer last = std::exchange(packed_, {}); last.size() > 0)
     Offer(std::array<ByteSpan, 1>{last.span()});
   if (std::exchange(watched_, false)) loop_->Unwatch(socket_.get());
+  if (handshake_) std::exchange(handshake_, nullptr)->Abandon();
   place_.Release();
   socket_ = Fd();
   for (const Bytes& bytes : unsent_) unsent_bytes_ -= bytes.size();
@@ -125,8 +126,8 @@ Status Connection::Receive() try {
   if (handshaking_) {
     const Buffer input(kHandshakeReadBytes);
     SHEAF_ASSIGN(const size_t size, ReceiveInto(input.span()));
-    if (size > 0) tls_->Feed(input.Share(0, size));
-    return AdvanceHandshake();
+    if (size > 0) AdvanceHandshake(Bytes::Copy(input.span().first(size)));  // Thousands may wait.
+    return {};
   }
   if (!records_) {
     SHEAF_ASSIGN(const size_t size, ReceiveInto(reader_.Space()));

@@ -19,12 +19,13 @@
 namespace sheaf {
 
 class Dialler;
-class HandshakePacer;
+class Handshake;
 class RecordLayer;
-class TlsStream;
 
 // Its loop reads it and runs its handlers. Any thread may send: the sender does the write itself, while the
 // bytes are still in its cache, and the loop only writes what the kernel would not take at once.
+//
+// The loop moves a TLS handshake's bytes, and the process's HandshakeThread does the rest of it.
 //
 // It opens once each side has accepted the other's Hello. A refusal closes it with kUnavailable, as any other
 // failure to connect does, and no call has then been sent.
@@ -48,9 +49,6 @@ class Connection final : public EventLoop::Watcher,
     std::function<void(const Refusal&)> on_refusal;
     // Optional: given the dialler's purpose, the loop that is to serve the connection from then on.
     std::function<EventLoop*(uint16_t purpose)> choose_loop;
-    // Optional: runs the steps of the TLS handshake, or the first if it was accepted. Close the connection
-    // before destroying it.
-    HandshakePacer* pacer = nullptr;
     // Optional: covers a caller's unfinished frame and unread replies, unless it may publish or is a node. A
     // connection that would overdraw it is closed, and so is one that stalls while it is short.
     std::shared_ptr<MemoryBudget> budget;
@@ -160,7 +158,8 @@ class Connection final : public EventLoop::Watcher,
   bool IsReviewDue(Time now) const;
   Result<int64_t> JudgeCertificates(const Keys& latest) const;
   Status ReviewCertificates();
-  Status AdvanceHandshake();
+  void AdvanceHandshake(Bytes input);
+  Status OnHandshaken(std::unique_ptr<RecordLayer> records, Grant peer);
   Result<bool> OpenRecord();
   Status Admit(const FrameHeader& header);
   Status AwaitRest(size_t frame_bytes);
@@ -208,7 +207,6 @@ class Connection final : public EventLoop::Watcher,
   std::string peer_host_;
   Time taken_at_;
   std::optional<int64_t> outdated_unix_s_;
-  bool awaits_pacer_ = false;
   uint64_t changes_judged_ = 0;  // of the identity
   Time arrived_;                 // of the last bytes read
   Time drained_ = Now();         // whatever is still unread came later
@@ -218,7 +216,7 @@ class Connection final : public EventLoop::Watcher,
   EventLoop* loop_;
   Fd socket_;                             // none while dialling, and once closed
   ConnectionQuota::Place place_;          // it ends before the socket does
-  std::unique_ptr<TlsStream> tls_;        // during the handshake
+  std::shared_ptr<Handshake> handshake_;  // during the handshake
   std::unique_ptr<RecordLayer> records_;  // after it; the loop receives without the mutex
   bool handshaking_ = false;
   MemoryBudget::Share share_;

@@ -8,8 +8,9 @@
 #include "base/status.h"
 #include "net/connection.h"
 #include "net/dialler.h"
-#include "net/handshake_pacer.h"
+#include "net/handshake.h"
 #include "net/keyring.h"
+#include "net/tls_records.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -60,14 +61,14 @@ Status Connection::Begin(Fd socket) try {
     records_.reset();
     handshaking_ = keys_ != nullptr;
     if (!handshaking_) share_.Join(handlers_.bulk_budget);
-    if (handshaking_) {
-      SHEAF_ASSIGN(tls_, TlsStream::Start(keys_->context.get(), accepted_));
-    }
+  }
+  if (handshaking_) {
+    SHEAF_ASSIGN(handshake_, security_.handshakes().Begin(
+                                 *loop_, keys_, accepted_ ? HandshakeSide::kServer : HandshakeSide::kClient));
   }
   SHEAF_TRY(Attach());
   if (accepted_) return {};
-  if (handshaking_) return AdvanceHandshake();
-  Greet();
+  handshaking_ ? AdvanceHandshake({}) : Greet();
   return {};
 } catch (const std::bad_alloc&) {
   return OutOfMemory();
@@ -91,26 +92,13 @@ Result<std::shared_ptr<Connection>> Connection::Accept(EventLoop& loop, Fd socke
 }
 
 void Connection::OnEvents(uint32_t events) {
-  if (!handshaking_ || handlers_.pacer == nullptr || (accepted_ && has_received_)) return Serve(events);
-  if (awaits_pacer_)
-    return FailUnless({Code::kUnavailable, "the connection ended before its handshake's turn"});
-  // The loop keeps one that was accepted, so its memory goes as soon as it ends. A dialled one leaves the
-  // loop.
-  const std::shared_ptr<Connection> owned = shared_from_this();
-  auto step = [weak = std::weak_ptr(owned), kept = accepted_ ? nullptr : owned, events] {
-    const std::shared_ptr<Connection> self = weak.lock();
-    if (!self || !self->socket_.valid()) return;
-    if (std::exchange(self->awaits_pacer_, false)) self->Detach();
-    if (self->accepted_ && HasHungUp(self->socket_))
-      return self->FailUnless({Code::kUnavailable, "the caller has given up"});
-    const Status attached = self->Attach();
-    attached.ok() ? self->Serve(events) : self->FailUnless(attached);
-  };
-  handlers_.pacer->Add(std::move(step), owned);
-  if (!accepted_) return Detach();
-  // It still hears of a hang-up, as when the quota displaces it, and so gives its descriptor back.
-  awaits_pacer_ = true;
-  loop_->ChangeEvents(socket_.get(), 0, *this);
+  if (!handshaking_) return Serve(events);
+  if (handshake_->IsForsaken(socket_, events))
+    return FailUnless({Code::kUnavailable, "the caller has given up"});
+  if (!handshake_->is_away()) return Serve(events);
+  const std::lock_guard lock(mutex_);
+  if (std::exchange(events_, Handshake::kEventsWhileAway) != Handshake::kEventsWhileAway)
+    loop_->ChangeEvents(socket_.get(), events_, *this);
 }
 
 bool Connection::IsReviewDue(Time now) const {
@@ -154,16 +142,30 @@ Status Connection::ReviewCertificates() {
   return {};
 }
 
-Status Connection::AdvanceHandshake() {
-  const Result<bool> done = tls_->Handshake();
+void Connection::AdvanceHandshake(Bytes input) {
+  // The loop keeps the connection until it closes, which abandons the handshake.
+  handshake_->Advance(std::move(input), [this](Handshake::Step step) {
+    const std::shared_ptr<Connection> self = shared_from_this();
+    try {
+      {
+        const std::lock_guard lock(mutex_);
+        Emit(step.output);
+        UpdateEvents();
+      }
+      if (step.records) step.status = OnHandshaken(std::move(step.records), std::move(step.peer));
+    } catch (const std::bad_alloc&) {
+      step.status = OutOfMemory();
+    }
+    FailUnless(step.status.ok() ? Deliver() : step.status);
+  });
+}
+
+Status Connection::OnHandshaken(std::unique_ptr<RecordLayer> records, Grant peer) {
   {
     const std::lock_guard lock(mutex_);
-    Emit(tls_->TakeOutput());
-    if (!done.ok() || !*done) return done.status();
-    peer_grant_ = tls_->peer();
-    SHEAF_ASSIGN(records_, tls_->TakeRecords());
-    SHEAF_CHECK(records_ != nullptr);
-    tls_.reset();
+    peer_grant_ = std::move(peer);
+    records_ = std::move(records);
+    handshake_.reset();
     handshaking_ = false;
     share_.Join((peer_rights() & kBulkRights) == 0 ? handlers_.budget : handlers_.bulk_budget, peer_holder(),
                 peer_host_);

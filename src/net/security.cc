@@ -2,6 +2,7 @@
 
 #include "base/fork_gate.h"
 #include "base/status.h"
+#include "net/handshake.h"
 #include "net/keyring.h"
 #include "net/openssl_host.h"
 #include "net/resolver.h"
@@ -33,6 +34,7 @@ Result<Security> Security::LoadAs(const Credentials& credentials, Hello self) {
   SHEAF_ASSIGN(Keys keys, std::move(loaded));
   if (!keys.own.cluster.empty()) security.identity().SetCluster({.name = keys.own.cluster});
   security.keyring_ = std::make_shared<Keyring>(credentials, role, std::move(keys));
+  security.handshakes_ = HandshakeThread::OfProcess(role);
   return security;
 }
 

@@ -13,6 +13,7 @@ struct ssl_ctx_st;
 
 namespace sheaf {
 
+class HandshakeThread;
 class Keyring;
 class Resolver;
 struct Keys;
@@ -64,6 +65,8 @@ class Security {
 
   // What new connections use (net/keyring.h). Null if insecure.
   std::shared_ptr<const Keys> keys() const;
+  // Not if insecure.
+  HandshakeThread& handshakes() const { return *handshakes_; }
 
  private:
   explicit Security(Hello self);
@@ -72,6 +75,7 @@ class Security {
   std::shared_ptr<LocalIdentity> identity_;
   std::shared_ptr<Resolver> resolver_;
   std::shared_ptr<Keyring> keyring_;
+  std::shared_ptr<HandshakeThread> handshakes_;
 };
 
 }  // namespace sheaf

@@ -12,7 +12,7 @@
 namespace sheaf {
 namespace {
 
-// Far more than it greets, so that a queue forms in the pacer and not in the kernel.
+// Far more than it greets, so that a queue forms in the HandshakeThread and not in the kernel.
 constexpr size_t kAcceptsPerTurn = 16;
 
 // The series of tables and models are only for those whose rights cover all of them.
@@ -148,7 +148,6 @@ Server::~Server() {
   loop_.Call([&] {
     for (const auto& peer : peers_) by_loop[peer->loop].push_back(peer->connection);
     close_all(std::exchange(by_loop[&loop_], {}));
-    pacer_.reset();
   });
   for (const auto& entry : by_loop) entry.first->Call([&] { close_all(entry.second); });
   for (const auto& [type, route] : routes_) {
@@ -197,7 +196,6 @@ void Server::OnAccept(Fd socket) {
                                             {Code::kPermissionDenied, refusal.why});
           },
       .choose_loop = [this, peer](uint16_t type) { return peer->loop = ChooseLoop(type); },
-      .pacer = &*pacer_,
       .budget = budget_,
       .bulk_budget = bulk_budget_};
   const auto accepted = Connection::Accept(loop_, std::move(socket), security_, std::move(handlers));

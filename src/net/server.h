@@ -10,7 +10,6 @@
 #include "base/codec.h"
 #include "net/callers.h"
 #include "net/connection.h"
-#include "net/handshake_pacer.h"
 
 namespace sheaf {
 
@@ -91,13 +90,10 @@ class Responder {
   std::shared_ptr<const Exchange> exchange_;
 };
 
-// Connections are accepted and authenticated on the server's own loop. Each then moves, for good, to a loop
+// Connections are accepted and greeted on the server's own loop. Each then moves, for good, to a loop
 // chosen by the purpose in its hello, a message type. So callers keep separate connections for separate kinds
 // of traffic, but may send any message on any of them. Those that have not yet said hello may hold a quarter
 // of the process's descriptors; beyond that, the oldest are closed.
-//
-// One handshake begins in each turn of the loop, the newest first: in a long queue, the oldest callers are
-// about to give up.
 class Server {
  public:
   // A message that any right allows is refused beyond this, so that decoding it costs little.
@@ -171,7 +167,6 @@ class Server {
   std::unique_ptr<Listener> listener_;
   std::vector<std::shared_ptr<Peer>> peers_;  // loop_ only; closed ones are swept out now and then
   size_t sweep_at_ = 0;
-  std::optional<HandshakePacer> pacer_{loop_};  // loop_ only
 };
 
 }  // namespace sheaf

@@ -86,15 +86,18 @@ TEST_P(TransportTest, AnIdleConnectionIsClosedThoughNoOtherCallFollows) {
   const TestServer server(As("node"));
   EventLoop loop("client");
   RpcClient client(loop, As("reader"), {.idle_timeout = 20ms});
-  const auto open_files = [] {
-    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  const auto open_sockets = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& file) {
+      std::error_code closed;
+      return file.is_socket(closed);
+    });
   };
-  const auto before = open_files();
+  const auto before = open_sockets();
   std::promise<bool> answered;
   client.Call(server.address(), kEcho, RandomBytes(8), kPatience,
               [&](const Result<Bytes>& reply) { answered.set_value(reply.ok()); });
   ASSERT_TRUE(answered.get_future().get());
-  for (const Time give_up = Now() + kPatience; open_files() > before; std::this_thread::sleep_for(5ms))
+  for (const Time give_up = Now() + kPatience; open_sockets() > before; std::this_thread::sleep_for(5ms))
     ASSERT_LT(Now(), give_up);
 }
 

@@ -259,36 +259,5 @@ TEST_F(StockTlsTest, AServerThatClosesWithinAReplyIsUnavailable) {
       });
 }
 
-TEST_F(StockTlsTest, AHandshakeThatIsDisplacedWhileItWaitsItsTurnEndsAtOnce) {
-  std::array<int, 2> ends{};
-  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
-  const Fd caller(ends[1]);
-  ASSERT_EQ(write(caller.get(), "\x16", 1), 1);
-  std::promise<void> closed;
-  EventLoop loop("paced");
-  std::optional<HandshakePacer> pacer(loop);
-  // Newer handshakes never cease, and one of them displaces it.
-  int newer_ones = 0;
-  std::weak_ptr<EventLoop::Watcher> waiting;
-  const std::function<void()> newer = [&] {
-    if (++newer_ones == 10) shutdown(ends[0], SHUT_RDWR);
-    pacer->Add(newer);
-  };
-  loop.Call([&] {
-    const std::shared_ptr<EventLoop::Watcher> accepted =
-        *Connection::Accept(loop, Fd(ends[0]), As("node"),
-                            {.on_close = [&](const Status&) { closed.set_value(); }, .pacer = &*pacer});
-    accepted->OnEvents(EPOLLIN);
-    waiting = accepted;
-    pacer->Add(newer);
-  });
-  EXPECT_EQ(closed.get_future().wait_for(20s), std::future_status::ready);  // less than a handshake may take
-  loop.Call([] {});  // The loop lets go at the end of its turn.
-  loop.Call([&] {
-    EXPECT_TRUE(waiting.expired());
-    pacer.reset();
-  });
-}
-
 }  // namespace
 }  // namespace sheaf

@@ -28,10 +28,11 @@ struct ShardSettings {
 
 // Threads:
 //   serve      readers' calls, and nothing else
-//   agent      decisions, heartbeats, handshakes and HTTP; it never waits for the disk or copies rows
+//   agent      decisions, heartbeats, hellos and HTTP; it never waits for the disk or copies rows
 //   bulk       the sockets of repairs and outgoing uploads, Lane::kMemory  (low priority)
 //   store      the sockets of incoming uploads, and Lane::kStore            (low priority)
 //   catalog    Lane::kCatalog; it mostly waits for the disk, and every commit waits for it  (lowish priority)
+// TLS handshakes have the process's HandshakeThread.
 class ShardServer final : private NodeHost {
  public:
   // `on_halt` is called, on the agent's thread, if the node cannot go on. Stop() then gives the cause.

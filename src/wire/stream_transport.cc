@@ -21,7 +21,6 @@ Status StreamTransport::Open(PeerId peer, const Peer& server) {
     Close(peer);
     listener_.OnClosed(peer, why);
   };
-  handlers.pacer = &pacer_;
   const Role role = server.kind == PeerKind::kRouter ? Role::kRouter : Role::kShard;
   SHEAF_ASSIGN(links_[peer].connection,
                Connection::Dial(loop_, server.info.address, security_, std::move(handlers),
@@ -49,7 +48,6 @@ void StreamTransport::Send(PeerId peer, uint64_t number, const Bytes& call, size
 
 void StreamTransport::OnFrame(PeerId peer, Frame frame) {
   if (uint32_t& owed = links_[peer].replies_owed; owed > 0 && --owed == 0) std::erase(owing_, peer);
-  pacer_.NoteWork(loop_.turn_began());
   listener_.OnReply(peer, std::move(frame));
 }
 

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "net/connection.h"
-#include "net/handshake_pacer.h"
 #include "wire/transport.h"
 
 namespace sheaf {
@@ -40,7 +39,6 @@ class StreamTransport final : public Transport {
   EventLoop& loop_;
   const Security security_;
   Listener& listener_;
-  HandshakePacer pacer_{loop_};
   std::vector<Link> links_;      // by PeerId
   std::vector<PeerId> owing_;    // whose replies_owed is not 0
   std::vector<PeerId> to_read_;  // kept for its memory
