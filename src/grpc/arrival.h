@@ -13,8 +13,8 @@
 
 namespace sheaf {
 
-// Used on its loop only, which keeps it alive until it opens or closes. That loop serves no calls, so a herd
-// of handshakes delays none.
+// Used on its loop only, which keeps it alive until it opens or closes. That loop serves no calls, and
+// leaves OpenSSL's work to the HandshakeThread, so a herd of handshakes delays none.
 class GrpcArrival final : public EventLoop::Watcher, public std::enable_shared_from_this<GrpcArrival> {
  public:
   using OnOpen = std::function<void(GrpcPipe pipe, std::string first_bytes)>;
@@ -31,15 +31,23 @@ class GrpcArrival final : public EventLoop::Watcher, public std::enable_shared_f
       : loop_(loop), setting_(setting), pipe_(std::move(pipe)), on_open_(std::move(on_open)) {}
 
   void OnEvents(uint32_t events) override;
-  Status Advance();
+  void OnLoopGone() override { EndHandshake(); }
+  void EndHandshake();
+  void OnStep(Handshake::Step step);
+  Status Receive();
+  Status Keep(std::string_view bytes);
+  // Opens, closes or waits, as the work leaves it.
+  void Advance(const std::function<Status()>& work);
   GrpcPipe Leave();
 
   EventLoop& loop_;
   const GrpcSetting& setting_;
   GrpcPipe pipe_;
-  ConnectionQuota::Place place_;  // ends before the socket does
+  std::shared_ptr<Handshake> handshake_;  // until the pipe is open
+  ConnectionQuota::Place place_;          // ends before the socket does
   const std::string host_ = PeerHost(pipe_.socket());
   const OnOpen on_open_;
+  bool is_parked_ = false;  // with Handshake::kEventsWhileAway
   std::string first_bytes_;
   EventLoop::Timer timer_;
 };

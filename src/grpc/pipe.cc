@@ -18,19 +18,8 @@ constexpr size_t kRecordBytes = size_t{16} << 10;
 
 }  // namespace
 
-Result<GrpcPipe> GrpcPipe::Accept(Fd socket, const Security& security) {
-  GrpcPipe pipe;
-  pipe.socket_ = std::move(socket);
-  pipe.keys_ = security.keys();
-  if (pipe.keys_) {
-    SHEAF_ASSIGN(pipe.tls_, TlsStream::StartForGrpc(pipe.keys_->context.get()));
-  }
-  pipe.open_ = pipe.tls_ == nullptr;
-  return pipe;
-}
-
 Status GrpcPipe::Receive(const std::function<Status(std::string_view)>& take) {
-  const Buffer input = records_ ? Buffer() : Buffer(open_ ? kReadBytes : kRecordBytes);
+  const Buffer input = records_ ? Buffer() : Buffer(open() ? kReadBytes : kRecordBytes);
   const std::span<std::byte> space = records_ ? records_->Space(kReadBytes) : input.span();
   const ssize_t size = recv(socket_.get(), space.data(), space.size(), 0);
   const int error = errno;
@@ -40,21 +29,28 @@ Status GrpcPipe::Receive(const std::function<Status(std::string_view)>& take) {
   if (size < 0) return errno == EAGAIN || errno == EINTR ? Status() : SocketError();
   if (!tls_) return take(AsText(input.Share(0, size)));
   if (!records_) tls_->Feed(input.Share(0, size));
+  return DecryptAndAnswer(take);
+}
+
+Status GrpcPipe::OnStep(Handshake::Step step, const std::function<Status(std::string_view)>& take) {
+  Queue(std::move(step.output));
+  const Status flushed = Flush();  // also an alert, which tells the caller why it is refused
+  SHEAF_TRY(step.status);
+  SHEAF_TRY(flushed);
+  tls_ = std::move(step.tls);
+  records_ = std::move(step.records);
+  return tls_ ? DecryptAndAnswer(take) : Status();
+}
+
+Status GrpcPipe::DecryptAndAnswer(const std::function<Status(std::string_view)>& take) {
   const Status decrypted = Decrypt(take);
   Queue(tls_->TakeOutput());
   if (records_) Queue(records_->SealAlert());
-  const Status flushed = Flush();  // also an alert, which tells the caller why it is refused
+  const Status flushed = Flush();
   return decrypted.ok() ? flushed : decrypted;
 }
 
 Status GrpcPipe::Decrypt(const std::function<Status(std::string_view)>& take) {
-  if (!open_) {
-    SHEAF_ASSIGN(const bool done, tls_->Handshake());
-    if (!done) return {};
-    SHEAF_ASSIGN(records_, tls_->TakeRecords());
-    Queue(tls_->TakeOutput());
-    open_ = true;
-  }
   const Buffer record(kRecordBytes + 1);
   while (records_ ? records_->RoomToOpen() > 0 : tls_->readable()) {
     SHEAF_ASSIGN(const size_t size, records_ ? records_->Open(record.span()) : tls_->Read(record.span()));

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/file.h"
+#include "net/handshake.h"
 #include "net/security.h"
 #include "net/tls_stream.h"
 
@@ -16,17 +17,21 @@ namespace sheaf {
 // It never blocks. One thread at a time. Any failure is final.
 class GrpcPipe {
  public:
-  static Result<GrpcPipe> Accept(Fd socket, const Security& security);
+  // With no keys, it is open at once.
+  GrpcPipe(Fd socket, std::shared_ptr<const Keys> keys)
+      : socket_(std::move(socket)), keys_(std::move(keys)) {}
 
   const Fd& socket() const { return socket_; }
   // Whether the handshake, if there is one, is done.
-  bool open() const { return open_; }
+  bool open() const { return !keys_ || tls_; }
   // Once open. Empty if insecure.
   std::string PeerCertificate() const { return tls_ ? tls_->PeerCertificate() : ""; }
   std::optional<Grant> peer() const { return tls_ ? std::optional(tls_->peer()) : std::nullopt; }
 
-  // Reads the socket once, and hands over what that brings.
+  // Reads the socket once, and hands over what that brings: until it is open, the handshake's bytes.
   Status Receive(const std::function<Status(std::string_view)>& take);
+  // Sends the step's output. If that ends the handshake, hands over what has come after it.
+  Status OnStep(Handshake::Step step, const std::function<Status(std::string_view)>& take);
   // Once open, and only if nothing is unsent.
   Status Write(std::string_view text);
   Status Flush();
@@ -34,8 +39,7 @@ class GrpcPipe {
   bool has_unsent() const { return !unsent_.empty(); }
 
  private:
-  GrpcPipe() = default;
-
+  Status DecryptAndAnswer(const std::function<Status(std::string_view)>& take);
   Status Decrypt(const std::function<Status(std::string_view)>& take);
   void Queue(Bytes output);
 
@@ -43,7 +47,6 @@ class GrpcPipe {
   std::shared_ptr<const Keys> keys_;  // those of its handshake
   std::unique_ptr<TlsStream> tls_;
   std::unique_ptr<RecordLayer> records_;  // once open, unless the caller speaks TLS 1.2
-  bool open_ = false;
   Bytes unsent_;
 };
 
