@@ -241,9 +241,9 @@ int64_t ShownEnd(const Certificates& chain, const Certificates& authorities) {
 }
 
 int VerifyInHandshake(X509_STORE_CTX* check, void* ends) try {
-  if (X509_verify_cert(check) != 1) return 0;
-  const Grant peer =
-      static_cast<const AuthorityEnds*>(ends)->Limit(Grant::Of(X509_STORE_CTX_get0_chain(check)));
+  auto& authorities = *static_cast<AuthorityEnds*>(ends);
+  if (!authorities.verified.Verify(check)) return 0;
+  const Grant peer = authorities.Limit(Grant::Of(X509_STORE_CTX_get0_chain(check)));
   if (peer.CheckExpiry().ok()) return 1;
   X509_STORE_CTX_set_error(check, peer.is_revoked() ? X509_V_ERR_CERT_REVOKED : X509_V_ERR_CERT_HAS_EXPIRED);
   return 0;

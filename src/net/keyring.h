@@ -12,6 +12,7 @@
 
 #include "net/revocations.h"
 #include "net/security.h"
+#include "net/verified_chains.h"
 
 namespace sheaf {
 
@@ -37,6 +38,7 @@ struct AuthorityEnds {
 
   std::map<std::string, int64_t> unix_s;  // by Grant::authority
   Revocations revoked;
+  VerifiedChains verified;  // under these authorities, whatever the two above say
 };
 
 // The three files, as they were at one time. Immutable.

@@ -10,6 +10,7 @@
 
 #include "base/fork_gate.h"
 #include "base/status.h"
+#include "net/lean_library.h"
 #include "net/openssl_host.h"
 
 namespace sheaf {
@@ -65,7 +66,7 @@ std::string TakeTlsError() {
 
 Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
   SHEAF_TRY(PrepareOpenSsl());
-  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), FreeContext);
+  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(LeanLibrary(), nullptr, TLS_method()), FreeContext);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
