@@ -51,6 +51,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-rankers-cold-memory](a-rankers-cold-memory.md) | 2027-01-09 | The output is fetched ahead, and a caller borrows the worker's buffers. | `src/batch/row_copier.h`, `src/base/bytes.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
 | [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/engine/detour.h` | Stands |
+| [upkeep-below-lookups](upkeep-below-lookups.md) | 2027-01-10 | Handshakes have a thread of low priority, and no event makes all nodes dial at once. | `src/net/handshake.h`, `src/shard/census.h` | Stands; open for restarts on shared cores |
+| [cheaper-handshakes](cheaper-handshakes.md) | 2027-01-10 | OpenSSL lists fewer algorithms, and checks each certificate against its authority once. | `src/net/lean_library.h` | Stands |
 | [connection-storms](connection-storms.md) | 2027-01-09 | Clients dial in turn and wait for slow servers, which greet the newest first. | `src/calls/dial_pace.h`, `bench/fleet.h` | Ends a storm of 300; open at 2,500 |
 | [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | `src/calls` | Stands |
 | [partition-simulation](partition-simulation.md) | 2027-01-08 | Readers are simulated under partitions, against a leader that keeps only its contract. | `tests/read_sim` | Stands |
