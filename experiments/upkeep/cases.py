@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """cases.py WORKLOADS BUILD...: runs four storms on each build in turn, each on 8 cores of its own.
 
-WORKLOADS has the folders kestrel, large and lost-leader (journal/upkeep-below-lookups.md). It needs 32 idle cores.
+WORKLOADS has the folders kestrel, large and lost-leader: see journal/upkeep-below-lookups.md.
+It needs 32 idle cores.
 """
 
 import json
