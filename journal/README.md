@@ -187,7 +187,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [rerun-deltas](rerun-deltas.md) | 2027-01-10 | A model remembers its last deltas exactly, and of the rest only the latest time. | `src/control/reruns.h` | Stands |
 | [exact-seals](exact-seals.md) | 2027-01-09 | A seal's names are exact, and it records the times by which a publish judges its files. | `src/input/seal_check.h`, `src/input/sums_file.h` | Stands |
 | [inputs-that-look-alike](inputs-that-look-alike.md) | 2027-01-09 | Input with two meanings is refused, unless one is an ordinary save. | `tests/bugs` | Stands |
-| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md) |
+| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md), and [loosened for IDs](declared-numbering.md) |
 | [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
 | [declared-numbering](declared-numbering.md) | 2027-01-10 | Only what has a value for each row is taken for IDs, and `--numbered` settles the rest. | `src/input/bystanders.h` | Stands |
 | [casting](casting.md) | 2027-01-10 | Rows are converted a chunk at a time, between any source and any use, with PyTorch's bits. | `src/input/conversion.h`, `src/input/float_rows.h` | Stands |

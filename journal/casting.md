@@ -29,5 +29,42 @@ They were compared with PyTorch 2.10 on 8 million random bit patterns, and on 1.
 A row with a NaN or an infinity cannot be packed: its scale would spoil its finite values too. So it is refused, even without `--check finite`.
 The fast path only says whether a chunk has a bad row. The chunk is then converted again row by row, to name the ID.
 
-The kernels are plain loops and GCC's vector types, compiled for three processors. On one core, from the cache, they read 11 GB/s of float32 for float16 and 21 for bfloat16.
-With 16 values a row, the row-wise types reach 4.8 (8 bits) and 1.9 (4 bits), and with 256, 9.0 and 7.4. The processor's own instruction for float16 was not needed.
+## The kernels
+
+They are plain loops and GCC's vector types, compiled for three processors. These are GB/s of float32 from the cache, the best of hundreds of calls on one busy core.
+
+| Values in a row | `float16` | `bfloat16` | 8 bits, row by row | By 16 rows | 4 bits, row by row | By 16 rows |
+|---|---|---|---|---|---|---|
+| 16 | 17 | 32 | 6.0 | 6.2 | 3.1 | 4.7 |
+| 64 | 17 | 33 | 7.7 | 11.2 | 5.1 | 8.8 |
+| 256 | 17 | 32 | 11.0 | 12.3 | 9.1 | 10.0 |
+
+A row's scale is one long chain of roundings and divisions, so sixteen rows' are now worked out side by side.
+
+I had only timed AVX-512. Counting instructions under Valgrind, which has only AVX2, showed 26 for each value of float16: without masks, GCC will not vectorise a sum that might trap.
+`-fno-trapping-math` took that to 7, and AVX2 from 2.0 GB/s to 7.1.
+
+## What a publish costs
+
+The aim was at most a third more time. No quiet machine was free, so **wall time was not measured**. These are milliseconds of the publisher's CPU, user and system, as the median and range of three alternating rounds.
+The cluster was one shard of two replicas on tmpfs, with TLS, on eight cores that other work kept at a load of 60 to 120. The IDs are random, and the files are unsealed `.npy` in memory. Python publishes tensors.
+"Ready" is the same rows, converted beforehand, and leaves that conversion out. Instructions are the command's, for 200,000 rows of 64, under Cachegrind, since the machine has no counters.
+
+| | Command, 500,000 x 64 | Python | Command, 1,000,000 x 16 | Python | Million instructions |
+|---|---|---|---|---|---|
+| float32, as it is | 407 (391 to 476) | 379 (363 to 410) | 296 (272 to 316) | 255 (245 to 282) | 443 |
+| `--check finite` | 494 (451 to 516) | 381 (362 to 462) | 289 (285 to 293) | 318 (156 to 347) | 450 |
+| `--cast float16` | 306 (243 to 356) | 204 (192 to 218) | 256 (243 to 311) | 193 (178 to 303) | 377 |
+| ready | 297 (216 to 332) | 192 (156 to 217) | 185 (169 to 207) | 113 (102 to 144) | 288 |
+| `--cast int8_rowwise` | 266 (254 to 280) | 157 (156 to 173) | 170 (170 to 201) | 190 (121 to 207) | 284 |
+| ready | 172 (171 to 189) | 121 (102 to 186) | 176 (142 to 242) | 100 (83 to 122) | 226 |
+| `--cast int4_rowwise` | 215 (164 to 231) | 116 (115 to 120) | 150 (134 to 191) | 89 (75 to 119) | 250 |
+| ready | 161 (142 to 165) | 85 (74 to 88) | 129 (127 to 186) | 73 (67 to 77) | 180 |
+
+- **Against publishing the same checkpoint, a cast is always cheaper,** by 14% to 69%, since fewer bytes are hashed, encrypted and sent.
+- Against ready rows, it adds 26% to 39% of the publisher's instructions, and from nothing to 90% of its CPU in these noisy runs. Part of that is reading two to seven times the bytes, which no kernel saves.
+  The two nodes spent another 200 to 900 ms either way.
+- With 1,000 rows, every way took 47 to 57 ms in the command and 24 to 30 in Python, and none stood out.
+- The command's peak memory was 43 to 70 MiB with a cast, and 56 to 75 without. It was 60 to 64 for a table of 256 MB.
+
+An earlier run, of 1,000,000 x 64 with the row-by-row kernels, gave 1,038 ms for float32, and 655, 482 and 480 for the three casts against 555, 374 and 272 ready. Three more were stopped unfinished, since the cores were too busy.

@@ -39,5 +39,7 @@ It is suspected if one of them is the table's, or a part's. That one comparison 
 
 ## What is lost
 
+The 87 outside checks of input were run before and after. The one that newly fails publishes a pandas range index with no keyword, as is now meant. Four fail both times: two open bugs, and two that need old releases.
+
 IDs in a file named like a log, and a map from ID to row that has another length and no telling name, now pass. Three tests pinned such refusals, and were changed with the rule:
 a scalar called `base` (now `first_row`), a list of IDs renamed to `train.log`, and the flags that ordinary saves needed. Moving logs also let a Parquet part that was renamed to one go unread. A test caught that, and it is still known by its first bytes.
