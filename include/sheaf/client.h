@@ -113,7 +113,7 @@ class Reader {
 
   // `done` is called as an AnswerCallback is.
   void LookupAsync(const Request& request, Output output, std::function<void(Result<Outcome>)> done);
-  // Blocks until `done` has run, on one of the library's threads.
+  // Blocks until `done` has run, on this thread or one of the library's.
   void Lookup(const Request& request, const AnswerCallback& done);
   Result<Outcome> Lookup(const Request& request, Output output);
 };

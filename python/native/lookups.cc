@@ -16,10 +16,10 @@
 #include <string>
 #include <vector>
 
-#include "base/one_shot.h"
 #include "base/reserve.h"
 #include "base/status.h"
 #include "bindings.h"
+#include "client/blocking_lookup.h"
 #include "client/describe.h"
 #include "destinations.h"
 #include "log_queue.h"
@@ -31,8 +31,6 @@
 
 namespace sheaf::python {
 namespace {
-
-constexpr Duration kSignalPollInterval = 50ms;
 
 // Carries finished lookups to an asyncio loop, which watches the descriptor.
 class Mailbox {
@@ -217,15 +215,10 @@ class Connection {
     WithoutGil([&] {
       const std::stop_callback on_close(closing_.get_token(), [&] { stop.request_stop(); });
       const auto snapshot = version ? client->Snapshot(*version) : nullptr;
-      OneShot finished;
       const auto finish = [&](const Answer& answer) { reply.Fill(parsed.query, answer, to.features); };
-      (snapshot ? *snapshot : *client).LookupAsync(asked, [&](const Answer& answer) {
-        finish(answer);
-        finished.Fire();
-      });
-      while (!finished.WaitFor(kSignalPollInterval)) {
+      LookupPolling(snapshot ? *snapshot : *client, asked, std::cref(finish), [&] {
         if (Interrupted()) stop.request_stop();
-      }
+      });
     });
     if (PyErr_Occurred() != nullptr) throw nb::python_error();
     log_->Deliver();

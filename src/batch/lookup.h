@@ -88,6 +88,7 @@ struct PendingLookup {
   // Its caller names the model in each call, so only its floor shows that it means an earlier one of that
   // name.
   bool names_model = false;
+  bool caller_waits = false;       // It blocks until `done` has run, which may thus be on its thread.
   bool superseded = false;         // that has happened, so its min_version exists
   bool fills_cache = false;        // skips the queue, and is left out of samples and metrics
   bool relays_fill = false;        // a router's, for the cache of its caller

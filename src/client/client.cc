@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "base/one_shot.h"
+#include "client/blocking_lookup.h"
 #include "client/calls_under_way.h"
 #include "client/describe.h"
 #include "client/host_code.h"
@@ -23,12 +24,15 @@ constexpr std::chrono::milliseconds kLongestConnect = std::chrono::years(100);
 
 using InterruptHook = std::function<bool()>;
 
-class InterruptibleReader {
+// What only a reader of a real cluster can do.
+class ClusterReader {
  public:
+  // As LookupAsync(). If the `caller_waits` for `done`, this may do some of that waiting, and run it.
+  virtual void Start(const Request& request, AnswerCallback done, bool caller_waits) = 0;
   virtual Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) = 0;
 
  protected:
-  ~InterruptibleReader() = default;
+  ~ClusterReader() = default;
 };
 
 Status Heed(const InterruptHook& interrupted) {
@@ -148,12 +152,15 @@ bool Admit(const ProcessGuard& process, const AnswerCallback& done) {
   return false;
 }
 
-class SnapshotReader final : public Reader, public InterruptibleReader {
+class SnapshotReader final : public Reader, public ClusterReader {
  public:
   SnapshotReader(Engine& engine, CallsUnderWay& calls, ProcessGuard process, uint64_t version)
       : engine_(engine), calls_(calls), process_(process), version_(version) {}
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
+    Start(request, std::move(done), /*caller_waits=*/false);
+  }
+  void Start(const Request& request, AnswerCallback done, bool caller_waits) override {
     const CallsUnderWay::Call call(calls_);
     const UseReserve reserve;
     if (!Admit(process_, done)) return;
@@ -167,6 +174,7 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
                          });
     if (const Status valid = Check(request.min_version); !valid.ok()) return lookup.Fail(valid);
     lookup.exact.number = version_;
+    lookup.caller_waits = caller_waits;
     lookup.meter = &engine_.tally().meter();
     engine_.RunForCaller(
         [&engine = engine_, lookup = std::move(lookup)]() mutable { engine.Submit(std::move(lookup)); });
@@ -219,7 +227,7 @@ class SnapshotReader final : public Reader, public InterruptibleReader {
   uint64_t version_;
 };
 
-class OrderedClient final : public Client, public InterruptibleReader {
+class OrderedClient final : public Client, public ClusterReader {
  public:
   explicit OrderedClient(uint64_t floor) : gate_(new VersionGate(floor)) {}
   OrderedClient(const OrderedClient&) = delete;
@@ -248,7 +256,7 @@ class OrderedClient final : public Client, public InterruptibleReader {
     }
   }
 
-  Status Start(EngineOptions options, const Security& security) {
+  Status StartEngine(EngineOptions options, const Security& security) {
     const HoldForks hold;
     SHEAF_ASSIGN(std::unique_ptr<Engine> engine, Engine::Start(std::move(options), security));
     engine_ = engine.release();
@@ -257,9 +265,12 @@ class OrderedClient final : public Client, public InterruptibleReader {
   Engine& engine() const { return *engine_; }
 
   void LookupAsync(const Request& request, AnswerCallback done) override {
+    Start(request, std::move(done), /*caller_waits=*/false);
+  }
+  void Start(const Request& request, AnswerCallback done, bool caller_waits) override {
     const CallsUnderWay::Call call(*calls_);
     const UseReserve reserve;
-    if (Admit(process_, done)) LookupInOrder(*engine_, *gate_, request, std::move(done));
+    if (Admit(process_, done)) LookupInOrder(*engine_, *gate_, request, std::move(done), caller_waits);
   }
   Result<VersionInfo> Describe() override { return DescribeUnless({}); }
   Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) override {
@@ -344,7 +355,7 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
                        .reports_traffic = options.reports_traffic,
                        .log = HookFor(options)};
   SHEAF_TRY(WithReserve([&] {
-    SHEAF_TRY(client->Start(std::move(engine), security));
+    SHEAF_TRY(client->StartEngine(std::move(engine), security));
     return client->engine().WaitUntilReady(std::clamp(options.connect_timeout, 0ms, kLongestConnect), [&] {
       const InHostCode host;
       return options.interrupted && options.interrupted();
@@ -361,7 +372,7 @@ Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
 }
 
 Result<VersionInfo> DescribeUnless(Reader& reader, const std::function<bool()>& interrupted) {
-  auto* const waits = dynamic_cast<InterruptibleReader*>(&reader);
+  auto* const waits = dynamic_cast<ClusterReader*>(&reader);
   if (waits == nullptr || !interrupted) return reader.Describe();
   bool was_interrupted = false;
   return waits->DescribeUnless([&] {
@@ -384,13 +395,22 @@ void Reader::LookupAsync(const Request& request, Output output, std::function<vo
   LookupAsync(request, copying());
 }
 
-void Reader::Lookup(const Request& request, const AnswerCallback& done) {
+void LookupPolling(Reader& reader, const Request& request, const AnswerCallback& done,
+                   const std::function<void()>& poll) {
   OneShot finished;
-  LookupAsync(request, [&done, &finished](const Answer& answer) {
+  const auto finish = [&done, &finished](const Answer& answer) {
     done(answer);
     finished.Fire();
-  });
-  finished.Wait();
+  };
+  auto* const cluster = dynamic_cast<ClusterReader*>(&reader);
+  cluster != nullptr ? cluster->Start(request, finish, /*caller_waits=*/true)
+                     : reader.LookupAsync(request, finish);
+  if (!poll) return finished.Wait();
+  while (!finished.WaitFor(kInterruptPoll)) poll();
+}
+
+void Reader::Lookup(const Request& request, const AnswerCallback& done) {
+  LookupPolling(*this, request, done, {});
 }
 
 Result<Outcome> Reader::Lookup(const Request& request, Output output) {

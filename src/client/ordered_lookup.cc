@@ -21,11 +21,12 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
     if (answer_) Finish(*FailedAnswer({Code::kCancelled, "the client is being destroyed"}));
   }
 
-  void Start() {
+  void Start(bool caller_waits) {
     gate_.Enter(place_, original_.request.min_version);
     PendingLookup lookup = original_;
     lookup.request.min_version = place_.mark();
     lookup.if_current = true;
+    lookup.caller_waits = caller_waits;
     lookup.meter = &engine_.tally().meter();
     lookup.done = [self = shared_from_this()](AnswerPtr answer) { self->OnAnswer(std::move(answer)); };
     engine_.Submit(std::move(lookup));
@@ -61,7 +62,8 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
     const AnswerPtr answer = std::exchange(answer_, nullptr);
     if (verdict == VersionGate::Verdict::kHandOver) return Finish(*answer);
     gate_.Leave(place_);
-    std::make_shared<OrderedLookup>(engine_, gate_, original_, std::move(done_))->Start();
+    std::make_shared<OrderedLookup>(engine_, gate_, original_, std::move(done_))
+        ->Start(/*caller_waits=*/false);
   }
 
   void Finish(const Answer& answer) {
@@ -85,10 +87,11 @@ class OrderedLookup : public std::enable_shared_from_this<OrderedLookup> {
 
 }  // namespace
 
-void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done) {
+void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done,
+                   bool caller_waits) {
   auto lookup =
       std::make_shared<OrderedLookup>(engine, gate, PendingLookup(request, Now(), nullptr), std::move(done));
-  engine.RunForCaller([lookup = std::move(lookup)] { lookup->Start(); });
+  engine.RunForCaller([lookup = std::move(lookup), caller_waits] { lookup->Start(caller_waits); });
 }
 
 }  // namespace sheaf

@@ -11,6 +11,7 @@ inline constexpr Duration kLongestHold = 10ms;
 
 // Submits the request with the gate's floor, and calls `done` when the gate allows. A held answer waits
 // briefly for older lookups, then insists. A stale one is looked up again in the time that is left.
-void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done);
+void LookupInOrder(Engine& engine, VersionGate& gate, const Request& request, AnswerCallback done,
+                   bool caller_waits);
 
 }  // namespace sheaf

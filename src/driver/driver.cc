@@ -1,5 +1,10 @@
 #include "driver/driver.h"
 
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <system_error>
+
 #include "wire/stream_transport.h"
 
 namespace sheaf {
@@ -13,6 +18,7 @@ constexpr size_t kMostIdsSentByCaller = 16384;
 Driver::Driver(std::unique_ptr<EventLoop> loop, const Dispatcher::Shared& shared, const Options& options)
     : owns_loop_(options.owns_loop),
       loop_(std::move(loop)),
+      unseated_(owns_loop_ ? eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK) : -1),
       transport_(std::make_unique<StreamTransport>(*loop_, options.security,
                                                    static_cast<Transport::Listener&>(*this))),
       dispatcher_(std::make_unique<Dispatcher>(*transport_, shared, options.dispatcher)),
@@ -27,6 +33,8 @@ Driver::Driver(std::unique_ptr<EventLoop> loop, const Dispatcher::Shared& shared
         dispatcher_->ReviewAll();
         EndTurn();
       }) {
+  if (owns_loop_ && !unseated_.valid())
+    throw std::system_error(errno, std::generic_category(), "no descriptor for an event loop");
   loop_->Post([this] { pool_ = &Bytes::OwnPool(); });
 }
 
@@ -47,19 +55,75 @@ void Driver::Submit(PendingLookup lookup) {
   EventLoop::Current() == loop_.get() ? EndTurnSoon() : (void)loop_->Post([this] { EndTurnSoon(); });
 }
 
-bool Driver::SendFromHere(Lookups& lookups) {
-  loop_->Borrow([&] {
-    if (!dispatcher_ || !dispatcher_->is_quiet()) return;
+template <class Work>
+bool Driver::Borrow(const Work& work) {
+  return loop_->Borrow([this, &work] {
+    if (!dispatcher_) return;
     const Bytes::PoolLoan loan(*pool_);
     const ThreadLogHook* const callers_hook = std::exchange(thread_log_hook, &log_on_loop_);
     RowFinder::lent = &callers_finder_;
-    dispatcher_->Add(std::exchange(lookups, {}));
-    dispatcher_->Depart(Now());
-    Await();
+    work();
     RowFinder::lent = nullptr;
     thread_log_hook = callers_hook;
   });
+}
+
+bool Driver::SendFromHere(Lookups& lookups) {
+  int descriptor = -1;
+  Time until;
+  Borrow([&] {
+    if (!dispatcher_->is_quiet()) return;
+    const bool may_sit = lookups.front().caller_waits && dispatcher_->is_idle() && !has_sitter_;
+    Unseat();
+    dispatcher_->Add(std::exchange(lookups, {}));
+    dispatcher_->Depart(Now());
+    if (!may_sit) return Await();
+    descriptor = TakeSeat();
+    until = dispatcher_->next_tick();
+    has_sitter_ = descriptor >= 0;
+  });
+  if (descriptor >= 0) Sit(descriptor, until);
   return lookups.empty();
+}
+
+int Driver::TakeSeat() {
+  const std::span<const PeerId> last = dispatcher_->LastAwaited();
+  const int descriptor = last.size() == 1 ? transport_->FlushForCaller(last.front()) : -1;
+  is_seat_taken_ = descriptor >= 0;
+  if (descriptor < 0) Await();
+  load_.store(dispatcher_->bytes_in_flight(), std::memory_order_relaxed);
+  return descriptor;
+}
+
+// The descriptor may be closed meanwhile, but then the caller is unseated too.
+void Driver::Sit(int descriptor, Time until) {
+  while (descriptor >= 0) {
+    std::array<pollfd, 2> awaited = {{{descriptor, POLLIN, 0}, {unseated_.get(), POLLIN, 0}}};
+    const Duration wait = std::max<Duration>(until - Now(), 0ns);
+    const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
+    ppoll(awaited.data(), awaited.size(), &timeout, nullptr);
+    if (eventfd_t count = 0; awaited[1].revents != 0) eventfd_read(unseated_.get(), &count);
+    descriptor = -1;
+    const bool has_turn = Borrow([&] {
+      if (!std::exchange(is_seat_taken_, false)) return;
+      turn_will_end_ = true;
+      transport_->Poll();
+      dispatcher_->Advance(Now(), loop_->turn_began());
+      dispatcher_->HandOver(Now());
+      turn_will_end_ = has_heard_ = false;
+      AwaitInbox();
+      // It was woken by its timer, or by a signal that its caller may want to heed.
+      if (awaited[0].revents == 0 && awaited[1].revents == 0) return Await();
+      descriptor = TakeSeat();
+      until = dispatcher_->next_tick();
+    });
+    if (!has_turn) loop_->Post([this] { EndTurnSoon(); });
+  }
+  has_sitter_ = false;
+}
+
+void Driver::Unseat() {
+  if (std::exchange(is_seat_taken_, false)) eventfd_write(unseated_.get(), 1);
 }
 
 // While a post waits, the loop cannot be borrowed.
@@ -102,6 +166,7 @@ std::vector<PeerMetrics> Driver::PeerStates() {
 void Driver::Stop() {
   if (const std::lock_guard lock(mutex_); std::exchange(is_stopping_, true)) return;
   loop_->Call([this] {
+    Unseat();
     TakeInbox();
     loop_->Cancel(timer_);
     std::exchange(dispatcher_, nullptr).reset();
@@ -137,6 +202,7 @@ void Driver::EndTurn() {
   // Replies that came after the loop last looked at its sockets have not been seen, so are not late.
   const Time seen_until = loop_->turn_began();
   turn_will_end_ = true;
+  Unseat();
   if (has_heard_ || seen_until >= tick_at_) transport_->Poll();
   has_heard_ = false;
   TakeInbox();
@@ -145,6 +211,10 @@ void Driver::EndTurn() {
   dispatcher_->HandOver(Now());
   turn_will_end_ = false;
   Await();
+  AwaitInbox();
+}
+
+void Driver::AwaitInbox() {
   const std::lock_guard lock(mutex_);
   will_look_ = dispatcher_->is_boarding() || !inbox_.empty();
   if (!inbox_.empty() && !dispatcher_->is_boarding()) loop_->Post([this] { EndTurnSoon(); });

@@ -15,7 +15,11 @@
 namespace sheaf {
 
 // While it is quiet, whoever has a lookup plans and sends it, in the place of the sleeping thread. Otherwise
-// lookups gather in its inbox. Callbacks run only on its own thread. Any thread may call.
+// lookups gather in its inbox. Any thread may call.
+//
+// A caller that would block anyway, and finds it idle, also takes its *seat*: it waits for the replies
+// itself, and runs its own callback. The thread takes over as soon as the lookup is late or there is anything
+// else to do, so no caller ever runs another's callback, or is needed for long.
 class Driver final : private Transport::Listener {
  public:
   struct Options {
@@ -29,6 +33,7 @@ class Driver final : private Transport::Listener {
     Status last_failure;
   };
 
+  // A shortage of descriptors throws std::system_error.
   Driver(std::unique_ptr<EventLoop> loop, const Dispatcher::Shared& shared, const Options& options);
   Driver(const Driver&) = delete;
   Driver& operator=(const Driver&) = delete;
@@ -56,7 +61,14 @@ class Driver final : private Transport::Listener {
   void OnClosed(PeerId peer, const Status& why) override;
   void OnReply(PeerId peer, Frame reply) override;
 
+  // Whether it could run `work` in the thread's place.
+  template <class Work>
+  bool Borrow(const Work& work);
   bool SendFromHere(Lookups& lookups);
+  // Ends a caller's turn. Returns what it should wait for, or -1 if it has no seat.
+  int TakeSeat();
+  void Sit(int descriptor, Time until);
+  void Unseat();
   // Runs `change` on the thread, unless it has stopped, and then ends the turn.
   template <class Change>
   void Call(const Change& change);
@@ -64,9 +76,11 @@ class Driver final : private Transport::Listener {
   void EndTurn();
   void TakeInbox();
   void Await();
+  void AwaitInbox();
 
   const bool owns_loop_;
   const std::unique_ptr<EventLoop> loop_;
+  const Fd unseated_;  // an eventfd
 
   // For whoever has the loop's turn.
   std::unique_ptr<Transport> transport_;
@@ -74,6 +88,7 @@ class Driver final : private Transport::Listener {
   bool turn_will_end_ = false;
   bool has_heard_ = false;  // in this turn
   bool timer_is_set_ = false;
+  bool is_seat_taken_ = false;
   Time tick_at_ = kNever;
   EventLoop::Timer timer_;
   // A caller's thread may be past the end of its thread_local objects, so it borrows these.
@@ -81,6 +96,7 @@ class Driver final : private Transport::Listener {
   RowFinder callers_finder_;
   const ThreadLogHook log_on_loop_;
 
+  std::atomic<bool> has_sitter_ = false;  // Until it has left, another could take the word that unseats it.
   std::atomic<size_t> load_ = 0;
   std::mutex mutex_;
   Lookups inbox_;                         // guarded by mutex_

@@ -16,7 +16,7 @@ constexpr Duration kOverloadMemory = 100ms;
 // A connection is no longer read once it has about 2,000 calls open, and these may all be one caller's.
 constexpr size_t kManyOpenCalls = 1000;
 constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors are left to it
-constexpr size_t kFilesPerThread = 3;
+constexpr size_t kFilesPerThread = 4;
 constexpr size_t kFilesForViews = 9;  // and hot lists, and the side door
 
 // The new read path is chosen by the environment until it has replaced the old.

@@ -51,6 +51,7 @@ class Admission {
   void ReviewAll() { shed_at_ = {}; }
   Lookups TakeAll();
 
+  bool is_empty() const { return boarding_.empty() && held_.empty(); }
   size_t bytes_in_flight() const { return bytes_in_flight_; }
   Time next_tick() const { return next_tick_; }
   // If so, lookups that come before next_tick() would only join them.

@@ -83,6 +83,10 @@ class Dispatcher {
   // In the past if there is something to do already.
   Time next_tick() const;
 
+  bool is_idle() const {
+    return flights_.empty() && admission_.is_empty() && parked_.review_at() == kNever && answered_.empty() &&
+           again_.empty();
+  }
   bool is_quiet() const { return flights_.size() < tuning::kQuietFlights && !is_boarding(); }
   // If so, lookups that come before next_tick() can wait until then.
   bool is_boarding() const { return admission_.has_boarding_lookups(); }

@@ -103,6 +103,7 @@ class Connection final : public EventLoop::Watcher,
   bool open() const { return open_; }
   // What arrives while it is muted does not wake the loop, and waits for Poll(). A hang-up is still served.
   void Mute(bool muted);
+  int descriptor() const { return socket_.get(); }
   void Poll() { Serve(EPOLLIN); }
   // All that was written has reached the peer's machine, whether or not its process has read it.
   bool Delivered() const { return socket_.valid() && AllAcknowledged(socket_); }

@@ -52,11 +52,16 @@ void StreamTransport::OnFrame(PeerId peer, Frame frame) {
 }
 
 void StreamTransport::Flush(std::span<const PeerId> last) {
-  for (const PeerId peer : owing_) {
-    Link& link = links_[peer];
-    const bool muted = !last.empty() && std::ranges::count(last, peer) == 0;
-    if (std::exchange(link.is_muted, muted) != muted) link.connection->Mute(muted);
-  }
+  for (const PeerId peer : owing_) Mute(links_[peer], !last.empty() && std::ranges::count(last, peer) == 0);
+}
+
+int StreamTransport::FlushForCaller(PeerId last) {
+  for (const PeerId peer : owing_) Mute(links_[peer], true);
+  return links_[last].connection->descriptor();
+}
+
+void StreamTransport::Mute(Link& link, bool muted) {
+  if (std::exchange(link.is_muted, muted) != muted) link.connection->Mute(muted);
 }
 
 void StreamTransport::Poll() {

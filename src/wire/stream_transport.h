@@ -25,6 +25,7 @@ class StreamTransport final : public Transport {
   bool ReachesMachine(PeerId peer) const override;
   void Send(PeerId peer, uint64_t number, const Bytes& call, size_t reply_bytes) override;
   void Flush(std::span<const PeerId> last) override;
+  int FlushForCaller(PeerId last) override;
   void Poll() override;
 
  private:
@@ -34,6 +35,7 @@ class StreamTransport final : public Transport {
     bool is_muted = false;  // It stays so between lookups, so that the usual one changes nothing.
   };
 
+  static void Mute(Link& link, bool muted);
   void OnFrame(PeerId peer, Frame frame);
 
   EventLoop& loop_;

@@ -48,6 +48,9 @@ class Transport {
   // Ends each turn that may have used the transport. Until the next, a reply need wake the loop only if it is
   // from one of `last`, or that is empty. The others may wait for Poll().
   virtual void Flush(std::span<const PeerId> last) = 0;
+  // In place of Flush(), for a caller that will do the waiting, and then Poll(). No reply wakes the loop, and
+  // that of `last` makes the descriptor readable. With -1 it has done nothing, since it cannot.
+  virtual int FlushForCaller(PeerId /*last*/) { return -1; }
   // Hands over the replies that have come without waking the loop.
   virtual void Poll() = 0;
 };
