@@ -109,7 +109,7 @@ void Driver::Sit(int descriptor, Time until) {
       turn_will_end_ = true;
       transport_->Poll();
       dispatcher_->Advance(Now(), loop_->turn_began());
-      dispatcher_->HandOver(Now());
+      HandOver();
       turn_will_end_ = has_heard_ = false;
       AwaitInbox();
       // It was woken by its timer, or by a signal that its caller may want to heed.
@@ -207,11 +207,17 @@ void Driver::EndTurn() {
   has_heard_ = false;
   TakeInbox();
   dispatcher_->Advance(Now(), seen_until);
-  // Callbacks take time, and so may the lookups that they make. The sockets come first.
-  dispatcher_->HandOver(Now());
+  HandOver();
   turn_will_end_ = false;
   Await();
   AwaitInbox();
+}
+
+// A slow callback is load, whatever its lookup counted for.
+void Driver::HandOver() {
+  if (!dispatcher_->has_answers()) return;
+  load_.fetch_add(tuning::kFullFlightBytes / 8, std::memory_order_relaxed);
+  dispatcher_->HandOver(Now());
 }
 
 void Driver::AwaitInbox() {

@@ -75,6 +75,7 @@ class Driver final : private Transport::Listener {
   void EndTurnSoon();
   void EndTurn();
   void TakeInbox();
+  void HandOver();
   void Await();
   void AwaitInbox();
 

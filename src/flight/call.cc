@@ -38,8 +38,11 @@ void Call::Advance(Time now) {
     rests_until_ = {};
     if (!has_part) refused_by_ = 0;
   }
+  const bool may_seek_whole = std::exchange(has_new_part_, false);
   if (awaited_ == 0) {
     MoveOn(now);
+  } else if (const Pick next = may_seek_whole ? Choose(now) : Pick(); next.standing < Standing::kSilent) {
+    SendTo(*next.slot, now);
   } else if (rests_until_ == Time()) {
     act_at_ = HedgeAt();
     if (now >= act_at_) Hedge(now);
@@ -94,7 +97,10 @@ void Call::MoveOn(Time now) {
   const Pick next = Choose(now);
   if (!part_.empty() && next.standing >= Standing::kSilent) return SettleForPart();
   const bool is_patient = outwaits_cut_ || AwaitsAFirstDial();
-  if (now >= give_up_at_ && !is_patient && (!next.slot || HaveAllRefused())) return End(State::kFailed);
+  const bool has_nobody = !next.slot || (next.standing >= Standing::kSilent && HaveAllRefused());
+  // A server that ran out of time was given nearly all of it.
+  if (has_nobody && ((now >= give_up_at_ && !is_patient) || refusal_.code() == Code::kDeadlineExceeded))
+    return End(State::kFailed);
   if (std::exchange(must_pay_, false) && part_.empty()) {
     if (!next.slot || !context.defences || !PayForHedge(now)) return End(State::kFailed);
     context.counters.hedges.Add();
@@ -130,8 +136,8 @@ void Call::Hedge(Time now) {
     context.contacts.NoteLapse(peer, now);
     const Contacts::Contact& contact = context.contacts[peer];
     const Time sent = context.contacts.AttemptOf(peer, *this).sent;
-    are_all_broken &=
-        contact.says_unhealthy() || now < contact.lacks_until || contact.IsSilentAfter(now - sent, now);
+    are_all_broken &= contact.says_unhealthy() || context.contacts.Lacks(peer, now) ||
+                      contact.IsSilentAfter(now - sent, now);
     // It gets the chance to say that it is only busy.
     if (now - std::max(sent, contact.heard_at) >= tuning::kSilence / 2) context.contacts.Probe(peer, now);
   }
@@ -185,18 +191,19 @@ void Call::OnReply(uint32_t slot, PeerId peer, Frame reply, Time now) {
   awaited_ &= ~Bit(slot);
   const Result<ShardReplyHeader> header =
       flight_.Hear(peer, reply, Load<ShardCallHeader>(message_.data()), this, now);
-  if (!header.ok()) return OnRefused(slot, header.status());
+  if (!header.ok()) return OnRefused(slot, header.status(), now);
   if ((header->flags & ShardReplyHeader::kPartial) != 0) {
+    has_new_part_ = true;
     KeepPart(*header, std::move(reply.payload));
-    return OnRefused(slot, {Code::kUnavailable, "it lacks some of the rows"});
+    return OnRefused(slot, {Code::kUnavailable, "it lacks some of the rows"}, now);
   }
   // If it is superseded, the flight starts again.
   const Status taken = flight_.rows().Accept(number_, std::move(reply.payload)).status();
-  if (!taken.ok()) return OnRefused(slot, taken);
+  if (!taken.ok()) return OnRefused(slot, taken, now);
   End((header->flags & ShardReplyHeader::kSuperseded) != 0 ? State::kFailed : State::kAnswered);
 }
 
-void Call::OnRefused(uint32_t slot, const Status& why) {
+void Call::OnRefused(uint32_t slot, const Status& why, Time now) {
   refused_by_ |= Bit(slot);
   ever_refused_by_ |= Bit(slot);
   refusal_ = why;
@@ -206,7 +213,8 @@ void Call::OnRefused(uint32_t slot, const Status& why) {
   const PeerId peer = choices_[slot];
   if (peer == kSelf) own_refusal_ = why.message();
   must_pay_ = IsForLoad(why) && (peer == kSelf || !flight_.context().contacts[peer].says_unhealthy());
-  if (!must_pay_) lacked_by_ |= Bit(slot);
+  if (!must_pay_ && (peer == kSelf || !flight_.context().contacts.IsOnlyLagging(peer, why, now)))
+    lacked_by_ |= Bit(slot);
   must_pay_ &= awaited_ == 0;
 }
 

@@ -78,7 +78,7 @@ class Call final : public Asker {
   void SendTo(uint32_t slot, Time now);
   bool PayForHedge(Time now);
   Time HedgeAt() const;
-  void OnRefused(uint32_t slot, const Status& why);
+  void OnRefused(uint32_t slot, const Status& why, Time now);
   void KeepPart(const ShardReplyHeader& header, Bytes reply);
   bool HaveAllRefused() const;
   bool IsLongLost(Time now) const;
@@ -91,6 +91,7 @@ class Call final : public Asker {
   const uint32_t shard_;
   State state_ = State::kUnsent;
   bool is_stranded_ = false;
+  bool has_new_part_ = false;
   bool must_pay_ = false;      // for its next attempt, since its last was refused by a busy server
   bool outwaits_cut_ = false;  // a silent link was replaced under it
   uint64_t asked_ = 0;

@@ -33,6 +33,8 @@ void Confirmer::Ask(PeerId peer, uint32_t shard, Time now) {
       flight_.rows().EncodeQuestion(shard, flight_.TimeFor(shard == kAnyShard, now), flight_.patience());
   const auto slot = static_cast<uint32_t>(questions_.size());
   questions_.push_back({peer, true, now, Load<ShardCallHeader>(call.data())});
+  last_kind_ = flight_.context().contacts[peer].kind;
+  flight_.context().hedging.Earn(last_kind_, 1);
   flight_.context().counters.calls.Add();
   flight_.context().contacts.Send(peer, {.asker = this, .slot = slot, .is_owed_rows = flight_.is_owed_rows()},
                                   call, 0, now);
@@ -50,7 +52,16 @@ void Confirmer::Advance(Time now) {
 void Confirmer::AskTheNext(Time now) {
   const FlightContext& context = flight_.context();
   const bool awaits_one = std::ranges::any_of(questions_, &Question::is_open);
-  if (awaits_one && questions_.back().is_open && now < act_at_) return;
+  if (awaits_one && questions_.back().is_open) {
+    if (now < act_at_) return;
+    // Until then, asking another is a hedge.
+    const Time free_at = questions_.back().sent + flight_.QuestionInterval();
+    if (now < free_at &&
+        !(context.defences && context.hedging.Spend(last_kind_, 0, flight_.deadline() - now))) {
+      act_at_ = free_at;
+      return;
+    }
+  }
   if (!awaits_one && now >= act_at_ && !questions_.empty() &&
       now - questions_.back().sent >= tuning::kRetryInterval)
     round_begins_ = questions_.size();
@@ -81,30 +92,38 @@ void Confirmer::AskTheNext(Time now) {
                        (shed_.ok() || context.hedging.Spend(PeerKind::kNode, 0, flight_.deadline() - now));
   if (may_ask) Ask(best->peer, best->shard, now);
   is_hopeful_ = may_ask || awaits_one || (has_time && shed_.ok());
-  act_at_ = now + (may_ask ? flight_.QuestionInterval() : tuning::kRetryInterval);
+  const Time late_at = context.hedging.DueAt(
+      {.kind = last_kind_, .sent = now, .wanted_by = flight_.wanted_by(now), .half_answered_at = now});
+  act_at_ = may_ask ? std::min(late_at, now + flight_.QuestionInterval()) : now + tuning::kRetryInterval;
 }
 
 void Confirmer::AskAllWhoMayKnowBetter(Time now) {
   const FlightContext& context = flight_.context();
   const Contacts& contacts = context.contacts;
+  // A router that has just said that it is cut off or behind would only hold the question.
+  const auto would_hold = [&](PeerId peer) {
+    const Contacts::Contact& contact = contacts[peer];
+    return contact.kind == PeerKind::kRouter && contact.says_unhealthy() &&
+           contact.said != Health::kInDoubt && now - contact.heard_at < tuning::kSilence;
+  };
   size_t awaited = 0;  // of those that seemed healthy, and are not late
   is_hopeful_ = awaits_a_new_server_ = false;
   for (const Question& question : questions_) {
     const Standing standing = contacts.StandingOf(question.peer, now);
-    is_hopeful_ |= question.is_open && standing < Standing::kSilent;
+    is_hopeful_ |= question.is_open && standing < Standing::kSilent && !would_hold(question.peer);
+    awaits_a_new_server_ |= question.is_open && context.dialling.IsNew(question.peer, now);
     awaited += question.is_open && standing == Standing::kTrusted ? 1 : 0;
   }
   context.paths.ForEachServer(flight_.ranking(), flight_.lane(), now, [&](PeerId peer, uint32_t shard) {
     if ((shard == kAnyShard && flight_.skips_routers()) || HasAsked(peer)) return true;
-    awaits_a_new_server_ |= context.dialling.IsNew(peer, now);
     const Standing standing = context.contacts.Consider(peer, now);
+    awaits_a_new_server_ |= standing != Standing::kUnhealthy && context.dialling.IsNew(peer, now);
     if (standing >= Standing::kSilent) return true;
     if (standing == Standing::kUnhealthy) {
-      // A router that is cut off or behind would only hold the question.
-      const bool would_hold = shard == kAnyShard && contacts[peer].said != Health::kInDoubt &&
-                              now - contacts[peer].heard_at < tuning::kSilence;
-      if (would_hold || context.vain_questions.Has(peer, flight_.version().number(), flight_.need(), now))
+      if (would_hold(peer) ||
+          context.vain_questions.Has(peer, flight_.version().number(), flight_.need(), now))
         return true;
+      if (shard == kAnyShard) context.contacts.Probe(peer, now);
     }
     is_hopeful_ = true;
     if (standing != Standing::kTrusted || awaited++ < tuning::kOpinionsAtOnce) Ask(peer, shard, now);

@@ -82,6 +82,7 @@ class Confirmer final : public Asker {
   std::vector<Question> questions_;  // and the doubters
   size_t round_begins_ = 0;          // among those
   Time act_at_;
+  PeerKind last_kind_ = PeerKind::kNode;
   bool is_hopeful_ = true;
   bool awaits_a_new_server_ = false;
   Status shed_;

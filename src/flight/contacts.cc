@@ -49,7 +49,7 @@ Standing Contacts::StandingOf(PeerId peer, Time now) const {
   const bool is_late = !contact.attempts.empty() && now > contact.attempts.front().late_at;
   if (is_late && contact.IsSilentAfter(contact.Silence(now), now)) return Standing::kSilent;
   if (contact.says_unhealthy()) return Standing::kUnhealthy;
-  if (now < contact.lacks_until) return Standing::kLacking;
+  if (Lacks(peer, now)) return Standing::kLacking;
   if (is_late || contact.has_lapsed || contact.said != Health::kServing) return Standing::kLate;
   return Standing::kTrusted;
 }
@@ -126,6 +126,15 @@ void Contacts::NoteLapse(PeerId peer, Time now) {
   if (!std::exchange(contact.has_lapsed, true)) contact.probe_at = now + contact.probes.Next(random_);
 }
 
+void Contacts::NoteLack(Contact& contact, Time now) {
+  if (contact.kind == PeerKind::kRouter && std::exchange(replies_on_trial_, tuning::kRepliesOnTrial) == 0) {
+    for (Contact& other : contacts_) {
+      if (other.lacks_until <= now) other.lacks_until = {};
+    }
+  }
+  contact.lacks_until = now + tuning::kLackLasts;
+}
+
 void Contacts::OnOpen(PeerId peer, PeerKind kind, Time now) {
   contacts_[peer] = {.is_open = true, .kind = kind, .heard_at = now, .probes = Backoff()};
 }
@@ -177,8 +186,9 @@ void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, co
                                : code == Code::kOk && now > attempt.started + attempt.time;
   if (is_too_late && attempt.time != 0ns && !attempt.is_outrun)
     pacing_.OnMissed(attempt.started, attempt.time, now);
+  if (code == Code::kVersionUnavailable) contact.lags_since = std::min(contact.lags_since, attempt.sent);
   if (ShowsALack(reply, header)) {
-    if (attempt.is_owed_rows) contact.lacks_until = now + tuning::kLackLasts;
+    if (attempt.is_owed_rows && !IsOnlyLagging(peer, reply.status(), now)) NoteLack(contact, now);
     return;
   }
   // A router that runs out of time may have waited for a shard, and not in its own queue.
@@ -190,7 +200,9 @@ void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, co
   if (code == Code::kDeadlineExceeded) NoteLapse(peer, now);
   if (code != Code::kOk) return;
 
+  contact.lags_since = kNever;
   if (contact.kind == PeerKind::kNode) contact.lacks_until = {};  // a router may still lack other shards
+  if (contact.kind == PeerKind::kRouter && replies_on_trial_ > 0) --replies_on_trial_;
   // One that has little to do, and yet was outrun, may be starved of its processor.
   const bool was_only_busy = header.crowded != 0 || attempt.asker != nullptr;
   if (now - (was_only_busy ? header.waited_us * 1us : 0ns) <= attempt.late_at) {

@@ -64,7 +64,8 @@ class Contacts {
     bool is_crowded = false;        // or was until lately
     Time crowded_until;
     Time lacks_until;
-    Time heard_at;  // or when it was opened; of a closed one, when it last was of use
+    Time lags_since = kNever;  // a router has refused every call since, for want of its version
+    Time heard_at;             // or when it was opened; of a closed one, when it last was of use
     Time busy_until;
     Duration queue{};  // as it last said
     Time probe_at;
@@ -94,6 +95,16 @@ class Contacts {
   const Contact& operator[](PeerId peer) const { return contacts_[peer]; }
   const Remark& LastRemark(PeerId peer) const { return remarks_[peer]; }
 
+  bool Lacks(PeerId peer, Time now) const {
+    const Contact& contact = contacts_[peer];
+    return now < contact.lacks_until ||
+           (replies_on_trial_ > 0 && contact.kind == PeerKind::kRouter && contact.lacks_until != Time());
+  }
+  // Whether its refusal is no reason to look beyond the other routers.
+  bool IsOnlyLagging(PeerId peer, const Status& refusal, Time now) const {
+    return refusal.code() == Code::kVersionUnavailable && contacts_[peer].kind == PeerKind::kRouter &&
+           contacts_[peer].lags_since > now - tuning::kLongestRouterLag;
+  }
   Standing StandingOf(PeerId peer, Time now) const;
   // The same, for a server that would be called if it were trusted. So it may be sent a probe.
   Standing Consider(PeerId peer, Time now);
@@ -125,12 +136,14 @@ class Contacts {
              Time now);
   void LearnOfLoad(Contact& contact, const Attempt& attempt, const ShardReplyHeader& header, Time now);
   void JudgeRouters(const Attempt& attempt, const ShardReplyHeader& header, Time now);
+  void NoteLack(Contact& contact, Time now);
 
   Transport& transport_;
   Hedging& hedging_;
   Pacing& pacing_;
   const bool defences_;
   bool has_concern_ = false;
+  int replies_on_trial_ = 0;
   uint64_t attempts_made_ = 0;
   Time router_slow_at_ = kNever;  // unless one has been prompt since
   Duration detour_{};

@@ -90,13 +90,16 @@ void Dialling::Dial(PeerId peer, Time now) {
   if (const Status dialled = transport_.Open(peer, PeerAt(peer)); !dialled.ok())
     return Fail(peer, dialled, /*was_silent=*/false, now);
   link.is_opening = true;
+  if (link.failure.ok()) link.new_until = now + tuning::kSilence;
   ++counts_.links;
   TickBy(now + tuning::kSilence);
 }
 
 void Dialling::OnOpen(PeerId peer, Time now) {
   Link& link = links_[peer];
+  if (!IsLinked(peer)) ++counts_.links;
   link.is_opening = false;
+  link.opened_at = now;
   link.backoff.Reset();
   if (!std::exchange(link.failure, {}).ok()) LogInfo(NameOf(peer), " is back");
   contacts_.OnOpen(peer, PeerAt(peer).kind, now);
@@ -119,6 +122,7 @@ void Dialling::Close(PeerId peer, const Status& why, bool was_silent, Time now) 
 void Dialling::Fail(PeerId peer, const Status& why, bool was_silent, Time now) {
   Link& link = links_[peer];
   const bool was_open = contacts_[peer].is_open;
+  link.new_until = {};
   last_failure_ = why.Within(PeerAt(peer).info.name);
   if (std::exchange(link.failure, why).ok()) {
     link.failed_at = was_open ? now - contacts_[peer].Silence(now) : link.dialled_at;

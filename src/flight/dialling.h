@@ -58,11 +58,12 @@ class Dialling {
   Time LostSince(PeerId peer, Time now) const;
   // Why it is not open, or ok if there is still hope of its first dial.
   Status FailureOf(PeerId peer, Time now) const;
-  // Whether it was first dialled too lately to count as silent, or is about to be, and has not failed.
+  // Whether it was first dialled too lately to count as silent, or is about to be, and has neither failed nor
+  // replied.
   bool IsNew(PeerId peer, Time now) const {
     const Link& link = links_[peer];
-    return MayOpenSoon(peer) && (link.is_opening ? now - link.dialled_at < tuning::kSilence
-                                                 : link.is_wanted && (has_undialled_ || next_tick_ <= now));
+    if (!IsLinked(peer)) return MayOpenSoon(peer) && link.is_wanted && (has_undialled_ || next_tick_ <= now);
+    return now < link.new_until && (link.is_opening || contacts_[peer].heard_at == link.opened_at);
   }
   bool IsOfUse(PeerId peer) const { return IsLinked(peer) || (links_[peer].is_wanted && HasTried(peer)); }
   bool HasTried(PeerId peer) const { return IsLinked(peer) || !links_[peer].failure.ok(); }
@@ -77,6 +78,8 @@ class Dialling {
     bool is_opening = false;
     bool is_wanted = false;
     Time dialled_at;
+    Time opened_at;
+    Time new_until;
     Time failed_at;  // the first time since it was open
     Time retry_at;
     Backoff backoff;

@@ -96,7 +96,7 @@ void Dispatcher::Advance(Time now, Time seen_until) {
     dialling_.Advance(now);
     if (context_.has_news || seen_until >= flights_act_at_) ReviewFlights(now, seen_until);
     Depart(now);
-  } while (context_.has_news || now >= paths_.next_tick());
+  } while (context_.has_news || now >= std::min(paths_.next_tick(), dialling_.next_tick()));
   if (std::exchange(reviews_parked_, false) || now >= parked_.review_at())
     parked_.Review(paths_.routes(), now, answered_);
 }

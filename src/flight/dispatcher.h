@@ -83,6 +83,7 @@ class Dispatcher {
   // In the past if there is something to do already.
   Time next_tick() const;
 
+  bool has_answers() const { return !answered_.empty(); }
   bool is_idle() const {
     return flights_.empty() && admission_.is_empty() && parked_.review_at() == kNever && answered_.empty() &&
            again_.empty();

@@ -161,6 +161,7 @@ void Paths::WantNodesForQuestions(Time now) {
     const Manifest& manifest = ranking->version()->manifest();
     if (GroupForQuestions(manifest) == Group::kWide) Use(WideUse(manifest.plan), now);
   }
+  Advance(now);
 }
 
 void Paths::Use(Time& until, Time now) {

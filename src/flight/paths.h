@@ -142,7 +142,7 @@ void Paths::ForEachServer(const Ranking& ranking, uint32_t lane, Time now, const
   for (const PeerId router : ranking.routers()) {
     if (!visit(router, kAnyShard)) return;
   }
-  if (!IsARouterUsable(now)) WantNodesForQuestions(now);
+  if (!IsARouterUsable(now) || DoesARouterLackRows(now)) WantNodesForQuestions(now);
   const Manifest& manifest = ranking.version()->manifest();
   const ShardRange own = ShardsOf(manifest.plan, GroupForQuestions(manifest), lane);
   for (uint32_t step = 0; step < manifest.plan.shards; ++step) {

@@ -15,6 +15,10 @@ namespace sheaf::tuning {
 inline constexpr Duration kSilence = 250ms;
 // For so long, one that lacked rows is expected to lack them again.
 inline constexpr Duration kLackLasts = 10s;
+// A router is expected to until routers have given so many whole replies, since it takes long to find out.
+inline constexpr int kRepliesOnTrial = 16;
+// A router that lacks a version for less is only fetching it, as all may be at once.
+inline constexpr Duration kLongestRouterLag = 750ms;
 // Bounds what can pile up behind one that does not read.
 inline constexpr size_t kMostAbandoned = 256;
 // Readers come back to one that was crowded at random times, since coming together would swamp it.

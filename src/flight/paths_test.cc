@@ -1,0 +1,252 @@
+// Where calls go as servers come and go, and which links are open. Each KnownGap test pins an open bug, and
+// fails once that is fixed.
+#include "flight/scripted_flights.h"
+
+namespace sheaf {
+namespace {
+
+using ::testing::Contains;
+using ::testing::IsSupersetOf;
+using ::testing::SizeIs;
+using ::testing::UnorderedElementsAre;
+
+// Holders that change
+
+// A lookup's shard has left the only holder that the view shows.
+class MovedShardTest : public FlightTest {
+ protected:
+  const Asked& AskAndBeRefused(std::chrono::microseconds deadline) {
+    Begin(LookupPath::kDirect);
+    const Asked& asked = Ask("wide", 1, {.deadline = deadline});
+    Go();
+    const Sent first = std::exchange(sent_, {}).at(0);
+    old_holder_ = first.peer;
+    Reply(first, Error(Code::kVersionUnavailable, "not held"));
+    return asked;
+  }
+  void ShowTheNewHolder() {
+    view_.versions[0].holders[old_holder_] = {(old_holder_ + 1) % kShards};
+    ShowView();
+  }
+
+  PeerId old_holder_ = 0;
+};
+
+TEST_F(MovedShardTest, ALookupFollowsItToNewHolders) {
+  const Asked& asked = AskAndBeRefused(1s);
+  ShowTheNewHolder();
+  Wait(50ms);
+  AnswerAll(/*silent=*/old_holder_);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(MovedShardTest, ItDoesSoTheMomentThatTheViewShowsThem) {
+  const Asked& asked = AskAndBeRefused(30ms);
+  Wait(11ms);
+  ShowTheNewHolder();
+  AnswerAll(/*silent=*/old_holder_);
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+// As after a pause in which all of the shard's replicas were drained.
+TEST_F(MovedShardTest, KnownGapAShortLookupGivesUpBeforeItLearnsOfNewHolders) {
+  const Asked& asked = AskAndBeRefused(30ms);
+  Wait(19ms);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(asked.answer), "asked.answer");
+}
+
+TEST_F(FlightTest, ALookupFollowsTheRoutersToNewAddresses) {
+  Begin(LookupPath::kRouters);
+  Disconnect(kRouter);
+  const Asked& asked = Ask("wide", 1, {.deadline = 20s});
+  Go();
+  Wait(100ms);
+  view_.routers = {{"router", "elsewhere"}};
+  ShowView();
+  AnswerAll();
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(FlightTest, ARouterIsAskedWhenTheOnlyHolderInReachLacksTheRows) {
+  Begin(LookupPath::kAuto);
+  Ask("wide", 1, {.deadline = 1s});
+  Go();
+  const Sent first = std::exchange(sent_, {}).at(0);
+  ASSERT_NE(first.peer, kRouter);
+  Reply(first, Error(Code::kVersionUnavailable, "not held"));
+  ASSERT_THAT(sent_, SizeIs(1));
+  EXPECT_EQ(sent_[0].peer, kRouter);
+}
+
+TEST_F(FlightTest, AnyOfManyRoutersIsALastResortThoughItIsInDoubt) {
+  constexpr PeerId kRouters = 6;
+  Begin(LookupPath::kAuto);
+  ShowRouters(kRouters);
+  routers_word_ = Health::kInDoubt;
+  for (PeerId survivor = kRouter; survivor < kRouter + kRouters; ++survivor) {
+    for (PeerId peer = 0; peer < kRouter + kRouters; ++peer) Disconnect(peer);
+    Connect(survivor);
+    // The first reply tells the caller that the survivor is in doubt.
+    for (int lookup = 0; lookup < 2; ++lookup) {
+      const Asked& asked = Ask("wide", 2, {.deadline = 1s});
+      Go();
+      AnswerAllInDoubt();
+      EXPECT_TRUE(asked.is_marked()) << survivor;
+    }
+  }
+}
+
+// Lanes
+
+class LanesTest : public FlightTest {
+ protected:
+  PeerId OwnLanesNode() {
+    Ask("laned", 1, {.deadline = 1s});
+    Go();
+    const PeerId node = sent_.back().peer;
+    AnswerAll();
+    return node;
+  }
+};
+
+TEST_F(LanesTest, ADeadWideShardIsNoReasonToLeaveTheLane) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  const PeerId own = OwnLanesNode();
+  const Asked& asked = Ask("wide", 1, {.deadline = 100ms});
+  Go();
+  Disconnect(std::exchange(sent_, {}).at(0).peer);
+  Wait(100ms);
+  EXPECT_EQ(asked.code(), Code::kUnavailable);
+  EXPECT_EQ(OwnLanesNode(), own);
+}
+
+TEST_F(LanesTest, NorIsTheRefusalOfAVersionThatHasJustGone) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  Publish(2);
+  const PeerId own = OwnLanesNode();
+  const Asked& asked = Ask("laned", 1, {.deadline = 30ms});
+  ready_.back().exact.number = 1;
+  Go();
+  Reply(std::exchange(sent_, {}).at(0), Error(Code::kVersionUnavailable, "not held"));
+  Wait(30ms);
+  EXPECT_NE(asked.code(), std::nullopt);
+  EXPECT_EQ(OwnLanesNode(), own);
+}
+
+TEST_F(LanesTest, AReaderLeavesALaneThatHasLostAShardAndComesBackOnceItHasMended) {
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  const PeerId own = OwnLanesNode();
+  Disconnect(own);
+  const PeerId other = OwnLanesNode();
+  EXPECT_NE(other, own);
+  Connect(own);
+  EXPECT_EQ(OwnLanesNode(), own);
+  Wait(tuning::kUnusedLinkLasts - 1s);
+  EXPECT_THAT(open_, Contains(other));
+  Wait(2s);
+  EXPECT_THAT(open_, UnorderedElementsAre(own, 2, 3));
+}
+
+TEST_F(LanesTest, ANodeThatIsSlowToGreetIsNoReasonToDialAnotherLaneOrTheSeeds) {
+  undialled_ = {0, 1};
+  Begin(LookupPath::kDirect, kTwoLanesAndTwoWide);
+  Ask("laned", 1, {.deadline = 1s});
+  Go();
+  Wait(1s);
+  EXPECT_THAT(opening_, SizeIs(1));
+  EXPECT_EQ(searches_, 0);
+}
+
+// Links
+
+class UndialledTest : public FlightTest {
+ protected:
+  UndialledTest() { undialled_ = {0, 1, 2, 3}; }
+
+  const Asked& LookUp(size_t ids) {
+    const Asked& asked = Ask("wide", ids, {.deadline = 1s});
+    Go();
+    AnswerAll();
+    return asked;
+  }
+};
+
+TEST_F(UndialledTest, LargeCallsAreReasonToDialTheShardsAndRoutersServeThemMeanwhile) {
+  Begin(LookupPath::kAuto, {.shards = kShards}, /*row_bytes=*/64);
+  for (const size_t ids : {1, 100}) EXPECT_EQ(LookUp(ids).code(), Code::kOk);
+  EXPECT_THAT(opening_, SizeIs(0));
+  EXPECT_EQ(LookUp(4000).code(), Code::kOk);
+  EXPECT_THAT(opening_, SizeIs(kShards));
+}
+
+TEST_F(UndialledTest, SlowRoutersAreNone) {
+  Begin(LookupPath::kAuto, kTwoLanesAndTwoWide);
+  ShowRouters(2);
+  dials_.clear();
+  for (int i = 0; i < 100; ++i) {
+    Ask("wide", 100, {.deadline = 12ms});
+    Go();
+    Wait(20ms);
+    AnswerAll();
+    AnswerProbes();
+  }
+  EXPECT_THAT(dials_, SizeIs(0));
+}
+
+TEST_F(UndialledTest, LinksThatWereOpenedForLackOfRoutersCloseOnceThoseAreBack) {
+  Begin(LookupPath::kAuto, kTwoLanesAndTwoWide);
+  undialled_.clear();
+  Disconnect(kRouter);
+  EXPECT_EQ(LookUp(100).code(), Code::kOk);
+  EXPECT_THAT(open_, IsSupersetOf({2, 3}));
+  Connect(kRouter);
+  for (int i = 0; i < 70; ++i, Wait(1s)) EXPECT_EQ(LookUp(100).code(), Code::kOk);
+  EXPECT_THAT(open_, SizeIs(2)) << "the router and its lane";
+}
+
+TEST_F(UndialledTest, AReaderWithRoomForFewLinksTakesTurnsWithThem) {
+  room_ = {.usual = 1, .most = 2};
+  undialled_.insert(kRouter);
+  Begin(LookupPath::kDirect);
+  undialled_.clear();
+  const Asked& asked = Ask("wide", 100, {.deadline = 5s});
+  for (Go(); !asked.answer; Wait(10ms)) {
+    AnswerAll();
+    ASSERT_LE(open_.size() + opening_.size(), 2);
+  }
+  EXPECT_EQ(asked.code(), Code::kOk);
+}
+
+TEST_F(UndialledTest, BesideRoutersItHoldsNodesOnlyWhileTheProcessHasRoom) {
+  room_ = {.usual = 10, .most = 30};
+  Begin(LookupPath::kAuto, {.shards = kShards}, /*row_bytes=*/64);
+  undialled_.clear();
+  LookUp(4000);
+  EXPECT_THAT(open_, SizeIs(kShards + 1));
+  DescriptorCounts::OfProcess().links += 10;
+  Wait(3s);
+  EXPECT_THAT(open_, UnorderedElementsAre(kRouter));
+  EXPECT_EQ(LookUp(4000).code(), Code::kOk);
+  DescriptorCounts::OfProcess().links -= 10;
+  Wait(3s);
+  EXPECT_THAT(open_, SizeIs(kShards + 1));
+}
+
+TEST_F(FlightTest, ASilentLinkIsReplacedSoonIfItLosesPacketsAndOtherwiseOnlyAfterLong) {
+  Begin(LookupPath::kDirect);
+  losing_packets_ = {0};
+  dials_.clear();
+  Ask("wide", 100, {.deadline = 12ms});
+  Go();
+  for (const Sent& sent : std::exchange(sent_, {})) {
+    if (sent.peer > 1) Answer(sent);
+  }
+  Wait(2s);
+  EXPECT_THAT(dials_, UnorderedElementsAre(0));
+  Wait(tuning::kLongestSilence);
+  EXPECT_THAT(dials_, UnorderedElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace sheaf
