@@ -1,0 +1,91 @@
+# Flights: one state machine for a lookup
+
+2027-01-10. Code: `src/flight`, `src/driver`, `src/wire/transport.h`.
+
+## The problem
+
+[The first table](where-the-time-goes.md) has 0.2.0 at about five times its hardware's floor on one machine, and collapsing at a twentieth of the brief's rate on many.
+Its read path had grown a rule for each bug. A healthy lookup passed 15 classes, and `engine` and `calls` had 239 constants. Hedges, failover, probes,
+detours and second opinions each had timers of their own for one question: what do I lack, and whom do I ask next?
+
+## The design
+
+```
+Driver (thread, sockets, clock) -> Dispatcher -> Admission -> Flight -> Call, Confirmer -> Contacts -> Transport
+                                                                `-> Paths -> Dialling
+```
+
+Everything from `Dispatcher` to `Contacts` takes the time as an argument. So a simulation now runs the dialling, the boarding and the choice of whom to wake for.
+Before, it stood in for those with code of its own. Replies only leave notes, and every decision follows in `Flight::Advance`, so nothing is re-entered.
+
+## Choices
+
+### A flight may carry several lookups
+
+The first plan had one lookup in a flight, and left merging to the transport, which would pack a turn's calls to each server.
+I counted before building it, and did not build it. A router at 25,000 requests/s gets 500,000 wide IDs a second over 24 shards.
+One lookup to a flight makes about 14 calls of one or two IDs for each request: 350,000 calls a second, each with two headers, two checksums, a tag and a timer.
+Merged in cycles of 2 ms, two routers make 24,000. A busy client with tiny lookups has the same sum.
+
+So the rows of a flight are still a `Batch`, whose inner loops were tuned and are untouched. What merging costs is one loop over the riders in `Flight::Advance`.
+
+### A reader is its own last router
+
+Most of the old recovery existed because a call to a router can half fail. The answer was to plan the lookup again as direct calls, which needed a detour's state,
+trials of the routers, and a rule for when starting again was worth the rows that it threw away.
+
+Now a routed call's last resort is the reader itself. It answers the call as a router would, with a flight of its own, and hands the reply to the first flight.
+That is `Flight::RelayToSelf`, 25 lines, and it shares the routers' code for both ends. The direct rows that have come are kept. A part from the reader
+competes with the routers' parts by the same count. Doubt and a newer version come back in the reply's header, as from any router.
+Routers were already the last resort of a call to a shard, so one rule now covers both directions. It costs one more copy of those rows, on the slow path only.
+
+### Links are wanted, or needed
+
+A reader dials the nodes that it is likely to call, four at a time, every shard's first choice before any second. A crowd is thus paced by its own handshakes,
+and the five constants that turned slow handshakes into rests are gone. Any other dial is for a call that has nowhere to go. A link that nobody wants closes after a minute without use,
+which replaces the separate rules for old lanes, old plans, detours and fallbacks. A lane is no longer state: each flight takes the first lane of the reader's own order that is in reach, so readers come home by themselves.
+
+### Each flight asks its own questions
+
+The old second opinions were shared between a thread's batches, with a panel for each version and serial numbers to say which reply counted for whom.
+Now a flight asks for itself, and the thread only remembers who lately knew no better. The price is that lookups which are in doubt during the same round trip each ask.
+
+### A caller that blocks takes a seat
+
+| Option | Why not |
+|---|---|
+| A driver, with links of its own, for each calling thread | Thousands of rankers with several threads each would multiply the connections, which are the fleet's first problem. |
+| The caller waits on the loop's `epoll` set | Level-triggered events wake the loop's thread too, so it saves no wake-up. |
+| The caller runs the loop until its lookup ends | It would run others' callbacks, or need a hand-over for every case of the slow path. |
+| **It mutes all its links, and polls the one whose reply should come last** | Chosen |
+
+The seat is only for the healthy case. When the flight's first timer fires, or anything else wakes the loop, the thread takes over and the caller sleeps as before.
+So cancelling, closing, signals and cut-overs needed no new rule. An asynchronous caller already had two wake-ups a lookup, its own and the thread's. A blocking one had three, and now has two.
+
+## What the old tests showed
+
+The first draft passed 191 of the routers' 193 tests on sockets. That said less than it seemed to. The old runner's scripted cases, ported to the dispatcher, then failed 12 of 151.
+Reading them had already shown two more gaps.
+
+| My wrong guess | What was needed |
+|---|---|
+| A router that lacked a shard can be trusted again after 10 s. | A very quiet client then loses every lookup, since finding out takes a whole deadline. It stays suspect until routers have given 16 whole replies. |
+| Any refusal for want of a version is reason to go round the routers. | All routers can lag for a moment at a cut-over, and the whole fleet would dial the wide shards. It counts after 750 ms. |
+| A call for no rows can wait a quarter of the deadline before another server is asked. | A wholly cached lookup must be hedged like any other. |
+| A server is new only while it is being dialled. | It is new until its first reply. Otherwise a short lookup is marked in doubt though a server with a lease was about to answer. |
+| A thread's load is its bytes in flight. | A lookup that had stepped aside counted for nothing, so its blocked callback drew further lookups to that thread. This failed only on a loaded machine. |
+| Two sitters can share the descriptor that unseats them. | The second can read the first one's wake-up. Found by reading; the seat stays taken until the first has left. |
+
+### Tests that named a mechanism which is gone
+
+| Old test | Now |
+|---|---|
+| Woken lookups go through the queue again; seventy of the largest start together | The bytes in flight stay within the limit, and a small lookup passes large ones |
+| The next lookup takes a detour, for a while | The next lookup is answered in time, at 12 ms, 100 ms and 3 s |
+| Lookups share a second opinion | An opinion counts only for the flight that asked |
+| A lane that was left keeps its links; stays grow longer; wide shards are fallbacks; rations | Which links are open, and when they close, in `paths_test.cc` |
+| A stepped-aside lookup's callback is load | `Routers.AClientPassesOverAThreadThatIsHeldUp`, on sockets |
+| After a refusal for a caller's limit, the other shards are spared for 200 ms | Not kept. Each server still enforces the limit. |
+| A routed lookup leaves its room if the client itself finds a shard silent | Not kept. It was the narrow half of a known gap, whose test stays. |
+
+The scripted tests of `HedgedCaller` are not ported yet, since [the rules for hedging](README.md#the-read-path) were changing under them.
