@@ -156,20 +156,6 @@ Bytes Bytes::Slice(size_t offset, size_t size) const {
   return slice;
 }
 
-Bytes Bytes::Between(std::span<const std::byte, kRoomBefore> before, ByteSpan after) const {
-  Bytes whole;
-  uint32_t alone = 1;
-  if (block_ == nullptr || data_ != reinterpret_cast<std::byte*>(block_ + 1) ||
-      after.size() > block_->capacity - size_ || !block_->references.compare_exchange_strong(alone, 2))
-    return whole;
-  whole.block_ = block_;
-  whole.data_ = data_ - before.size();
-  whole.size_ = before.size() + size_ + after.size();
-  std::ranges::copy(before, block_->room.begin());
-  std::ranges::copy(after, data_ + size_);
-  return whole;
-}
-
 Buffer::Buffer(size_t size) {
   bytes_.block_ = Bytes::Obtain(size);
   bytes_.block_->references.store(1, std::memory_order_relaxed);

@@ -93,11 +93,6 @@ class Bytes {
   // The range must lie inside this slice.
   Bytes Slice(size_t offset, size_t size) const;
 
-  // `before`, this slice and `after` in one piece, without copying this slice. Empty unless it begins its
-  // block, has room behind it, and is the block's only slice, which it is not while the result lives.
-  static constexpr size_t kRoomBefore = 32;
-  Bytes Between(std::span<const std::byte, kRoomBefore> before, ByteSpan after) const;
-
  private:
   friend class Buffer;
 
@@ -106,9 +101,7 @@ class Bytes {
     size_t capacity;
     Block* next_free;
     const Pool* home;  // of the thread that took it, only ever compared; null if it is not for pooling
-    std::array<std::byte, kRoomBefore> room;
   };
-  static_assert(offsetof(Block, room) + kRoomBefore == sizeof(Block));
 
   static Block* Obtain(size_t size);
   static void Recycle(Block* block);

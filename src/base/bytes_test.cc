@@ -43,28 +43,6 @@ TEST(BytesTest, NoPageOfANewBlockIsLeftForASocketsReadToMap) {
   }
 }
 
-TEST(BytesTest, IsExtendedInPlaceOnlyWhereNoOtherSliceCouldSeeIt) {
-  const std::string before(Bytes::kRoomBefore, '<');
-  const auto extend = [&](const Bytes& bytes) {
-    return bytes.Between(AsBytes(before).first<Bytes::kRoomBefore>(), AsBytes(">>"));
-  };
-  Bytes bytes = Bytes::Copy(AsBytes(std::string(256, 'x'))).Slice(0, 255);
-  EXPECT_TRUE(extend(bytes).empty());
-  EXPECT_TRUE(extend(bytes.Slice(0, 3)).empty());
-  EXPECT_EQ(AsText(bytes), std::string(255, 'x'));
-
-  bytes = bytes.Slice(0, 3);
-  for (int time = 0; time < 2; ++time) {
-    const Bytes whole = extend(bytes);
-    EXPECT_EQ(AsText(whole), before + "xxx>>");
-    EXPECT_EQ(whole.data() + before.size(), bytes.data());
-    EXPECT_TRUE(extend(bytes).empty());
-  }
-  bytes = bytes.Slice(1, 2);
-  EXPECT_TRUE(extend(bytes).empty());
-  EXPECT_TRUE(extend({}).empty());
-}
-
 TEST(BytesTest, ThePoolsOfManyThreadsTogetherKeepAnEighthOfTheMemory) {
   constexpr int kThreads = 64;
   const TestMemoryLimit limit(64);
