@@ -88,4 +88,4 @@ Reading them had already shown two more gaps.
 | After a refusal for a caller's limit, the other shards are spared for 200 ms | Not kept. Each server still enforces the limit. |
 | A routed lookup leaves its room if the client itself finds a shard silent | Not kept. It was the narrow half of a known gap, whose test stays. |
 
-The scripted tests of `HedgedCaller` are not ported yet, since [the rules for hedging](README.md#the-read-path) were changing under them.
+The scripted tests of `HedgedCaller` are not ported yet, since the rules for hedging were changing under them.

@@ -180,7 +180,8 @@ TEST_F(UndialledTest, LargeCallsAreReasonToDialTheShardsAndRoutersServeThemMeanw
   EXPECT_THAT(opening_, SizeIs(kShards));
 }
 
-TEST_F(UndialledTest, SlowRoutersAreNone) {
+TEST_F(UndialledTest, ShardsThatKeepTheRoutersWaitingAreNone) {
+  router_called_ = 20ms;
   Begin(LookupPath::kAuto, kTwoLanesAndTwoWide);
   ShowRouters(2);
   dials_.clear();

@@ -189,6 +189,7 @@ class FlightTest : public testing::Test, private Transport, private Dispatcher::
     std::ranges::fill(reply.span().last(lacking), static_cast<std::byte>(RowStatus::kUnavailable));
     *reply.as<ShardReplyHeader>() = ShardReplyHeader::For(call, newest_told_);
     reply.as<ShardReplyHeader>()->confirmation = confirmation_;
+    reply.as<ShardReplyHeader>()->router.called_us = router_called_ / 1us;
     if (lacking > 0) reply.as<ShardReplyHeader>()->flags = ShardReplyHeader::kPartial;
     Reply(sent, std::move(reply).Freeze());
   }
@@ -241,6 +242,7 @@ class FlightTest : public testing::Test, private Transport, private Dispatcher::
   bool in_router_ = false;
   std::optional<PeerId> cut_off_;
   Health routers_word_ = Health::kCutOff;  // if that is a router
+  Duration router_called_{};               // how long a router says that its shards took
   Confirmation confirmation_ = Confirmation::kByHealth;
 
  private:
