@@ -49,6 +49,8 @@ Each table records when its latest delta was saved. A rebuild clears that, and a
 - The first old delta after a rebuild looks like a replay.
 - Keys have no time either, so for arrays a day needs the 4.1 MB, and a catalog that is synced in pieces. Random keys need not be kept beyond the window.
 
+A test allowed etcd 50 bytes for each version until the window is full, and it now takes 61. Even one time of 8 bytes would not have fitted, so the bound was raised by the 21 that were added.
+
 8,110 simulation seeds that CI does not run passed but for 2014051, which fails in the same way on 0.2.0: "the leader awaits node1, node2". Its publishers send no files, so they show only that the new fields do no harm.
 
 **Tests.** `src/control/reruns_test.cc`, and `test_a_rerun_delta_undoes_no_later_one`.

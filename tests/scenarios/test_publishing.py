@@ -136,8 +136,8 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
     row_bytes = 2000 * 256
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_disk_bytes") < 4 * row_bytes)
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_memory_bytes") < 4 * row_bytes)
-    # Each version leaves its retry key, of 2,000 kept.
-    assert footprints[1] - footprints[0] < 50 * DELTAS // 2
+    # Each version leaves its retry key, of 2,000 kept, and with it 21 bytes for the times of its files.
+    assert footprints[1] - footprints[0] < (50 + 21) * DELTAS // 2
     cluster.kill(*cluster.processes())
     assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes + 2**20  # the fixed part of its reserve
     cluster.up()
