@@ -35,6 +35,23 @@ BytePatch MakePatch(const Outline& base, const Outlined& wanted) {
   return patch;
 }
 
+BytePatch PatchInPlace(ByteSpan base, ByteSpan wanted) {
+  constexpr size_t kLeastRunBytes = 16;  // what a step takes
+  BytePatch patch{.base = Checksum(base), .result = Checksum(wanted)};
+  const std::string_view text = AsText(wanted);
+  size_t done = 0;
+  for (size_t at = 0; at < std::min(base.size(), wanted.size()); ++at) {
+    const size_t start = at;
+    at = std::ranges::mismatch(wanted.subspan(at), base.subspan(at)).in1 - wanted.begin();
+    if (at - start <= kLeastRunBytes) continue;
+    patch.steps.push_back({std::string(text.substr(done, start - done)), static_cast<uint32_t>(start),
+                           static_cast<uint32_t>(at - start)});
+    done = at;
+  }
+  patch.steps.push_back({.added = std::string(text.substr(done))});
+  return patch;
+}
+
 Result<Bytes> ApplyPatch(ByteSpan base, const BytePatch& patch) {
   if (Checksum(base) != patch.base) return Error(Code::kConflict, "the patch is for another base");
   size_t size = 0;

@@ -27,6 +27,9 @@ struct BytePatch {
 // `base` may be coarse, and may come from anyone: a false one only gives a patch that does not apply.
 BytePatch MakePatch(const Outline& base, const Outlined& wanted);
 
+// For bytes whose changes seldom move the rest. It finds only what has kept its place.
+BytePatch PatchInPlace(ByteSpan base, ByteSpan wanted);
+
 // kConflict if it is for another base, and kCorrupt if it does not give what it should. Safe on any input.
 Result<Bytes> ApplyPatch(ByteSpan base, const BytePatch& patch);
 

@@ -28,9 +28,8 @@ constexpr const char* kWriter = "repair";
 Status Cancelled() { return Error(Code::kCancelled, "the fetch was called off"); }
 
 const CopyTable* FindTable(const CopyHandle& copy, const std::string& name) {
-  if (copy == nullptr) return nullptr;
-  const auto found = std::ranges::find(copy->tables(), name, &CopyTable::name);
-  return found == copy->tables().end() ? nullptr : &*found;
+  const std::optional<uint32_t> position = copy != nullptr ? copy->FindTable(name) : std::nullopt;
+  return position ? &copy->tables()[*position] : nullptr;
 }
 
 uint64_t BytesOf(const Digest& digest, uint32_t row_bytes) {

@@ -4,7 +4,7 @@
 
 #include "shard/folder_mark.h"
 #include "shard/witness.h"
-#include "store/copy_list.h"
+#include "store/list_file.h"
 
 namespace sheaf {
 namespace {
@@ -33,7 +33,7 @@ DiskTraces DiskTraces::Read(Env& env) {
     return traces;
   }
   if (const Result<CopyList> list = ReadCopyList(env); list.ok()) {
-    for (const CopyRecord& copy : list->copies) traces.versions.push_back(copy.key.version);
+    for (const RecordHandle& copy : list->copies) traces.versions.push_back(copy->key.version);
   } else if (MayReadLater(list.status())) {
     traces.unread = list.status();
   } else if (const Result<std::vector<std::string>> files = env.List();

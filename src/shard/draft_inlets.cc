@@ -5,6 +5,11 @@
 namespace sheaf {
 namespace {
 
+// The draft's note of a batch, the writer's tally less the table's name, and the segment's index in passing.
+constexpr uint64_t kBytesPerBatch = 280;
+// Drafts of the usual size take less in all, which the container's margin covers.
+constexpr uint64_t kBatchBytesPerCount = uint64_t{256} << 10;
+
 Status CheckBatch(const DraftRecord& draft, const RecordBatch& batch) {
   SHEAF_TRY(batch.Validate());
   const DraftTable* table = draft.FindTable(batch.table);
@@ -25,6 +30,8 @@ Status CheckCatalogRoom(uint64_t bytes) {
 }
 
 }  // namespace
+
+DraftInlet::~DraftInlet() { CountMemory(-static_cast<ptrdiff_t>(counted_bytes)); }
 
 Status DraftInlet::CheckRoom(const DraftKey& key, uint64_t taken_bytes) {
   if (room.others_bytes == 0 || taken_bytes <= room.own_bytes) return {};
@@ -48,6 +55,22 @@ Status DraftInlet::CheckSpare(const DraftKey& key) {
   return refusal;
 }
 
+Status DraftInlet::CountBatches(const DraftKey& key, std::span<const RecordBatch> batches) {
+  for (const RecordBatch& batch : batches) batch_bytes += kBytesPerBatch + batch.table.size();
+  const uint64_t more = batch_bytes - counted_bytes;
+  if (more < kBatchBytesPerCount) return {};
+  if (const Status fits = CheckMemoryRoom(more, spare_bytes); !fits.ok()) {
+    refusal = Status(Code::kNoSpace, fits.message())
+                  .Within("a node keeps track of each table of each part, so write fewer parts");
+    store.CloseDraft(key);
+    CountMemory(-static_cast<ptrdiff_t>(std::exchange(counted_bytes, 0)));
+    return refusal;
+  }
+  CountMemory(static_cast<ptrdiff_t>(more));
+  counted_bytes += more;
+  return {};
+}
+
 Status DraftInlet::Write(const WriteRows& message) {
   SHEAF_TRY(refusal);
   uint64_t rows = 0;
@@ -56,6 +79,7 @@ Status DraftInlet::Write(const WriteRows& message) {
     rows += batch.upserts() + batch.deletes();
     written_bytes += MemoryForRows(batch.upserts(), batch.row_bytes);
   }
+  SHEAF_TRY(CountBatches({message.draft, message.shard}, message.batches));
   SHEAF_TRY(store.Append({message.draft, message.shard}, message.upload.ToString(), message.sequence,
                          message.batches, message.part));
   SHEAF_TRY(CheckRoom({message.draft, message.shard}, written_bytes));

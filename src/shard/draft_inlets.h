@@ -20,6 +20,7 @@ namespace sheaf {
 struct DraftInlet {
   DraftInlet(ShardStore& target, DraftRecord record, RoomTerms terms, uint64_t for_catalogs)
       : store(target), draft(std::move(record)), room(terms), spare_bytes(for_catalogs) {}
+  ~DraftInlet();
 
   // What the catalog will need once it has the draft's version too.
   static uint64_t SpareAfter(uint64_t spare_bytes) { return spare_bytes + spare_bytes / 8; }
@@ -29,6 +30,9 @@ struct DraftInlet {
   // Likewise, unless the container has `spare_bytes` free.
   Status CheckSpare(const DraftKey& key);
 
+  // Likewise, unless it has room beside that to keep track of these batches, and to seal them.
+  Status CountBatches(const DraftKey& key, std::span<const RecordBatch> batches);
+
   // Checks the rows against the draft and appends them. For Lane::kStore.
   Status Write(const WriteRows& message);
 
@@ -37,6 +41,8 @@ struct DraftInlet {
   const RoomTerms room;
   const uint64_t spare_bytes;  // for the catalog
   uint64_t written_bytes = 0;  // for Lane::kStore
+  uint64_t batch_bytes = 0;    // likewise; what CountBatches has been asked for
+  uint64_t counted_bytes = 0;  // likewise; what it has taken from the container
   Status refusal;              // likewise
   std::atomic<uint64_t> received_rows = 0;
   std::mutex mutex;

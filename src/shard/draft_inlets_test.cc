@@ -30,5 +30,27 @@ TEST(DraftInlet, ADraftLeavesOtherModelsTheirRoomBesideTheCatalogs) {
   EXPECT_EQ(OpenBesideOthers(90, /*spare_mebibytes=*/0).message(), "");
 }
 
+TEST(DraftInlet, TooManyPartsOfManyTablesAreRefusedAndGiveTheirRoomBack) {
+  const TestMemoryLimit container(32);
+  MemoryEnv folder;
+  const auto store = *ShardStore::Open(folder, {}, nullptr);
+  DraftRecord draft{.id = Uid{1, 1}};
+  WriteRows message{.draft = draft.id};
+  const Bytes id = Bytes::Copy(AsBytes("12345678"));
+  for (int i = 1000; i < 1600; ++i) {
+    draft.tables.push_back({{.name = Cat("table-", i)}, ChangeKind::kPatch});
+    message.batches.push_back({.table = Cat("table-", i), .deleted = id});
+  }
+  const size_t room = MemoryRoom();
+  ASSERT_TRUE(store->BeginDraft({draft.id, 0}, 0).ok());
+  DraftInlet inlet(*store, draft, {}, 10 * kMebibyte);
+  Status status;
+  for (; status.ok() && message.upload.low < 512; ++message.upload.low) status = inlet.Write(message);
+  EXPECT_EQ(status.code(), Code::kNoSpace);
+  EXPECT_THAT(status.message(), testing::HasSubstr("write fewer parts"));
+  EXPECT_GT(message.upload.low, 100);
+  EXPECT_EQ(MemoryRoom(), room);
+}
+
 }  // namespace
 }  // namespace sheaf

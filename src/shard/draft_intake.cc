@@ -21,9 +21,9 @@ constexpr uint64_t kCatalogsInPassing = 16;
 // No node can refuse a rollback or a promotion. Each adds a version, and about so many wait to retire.
 constexpr uint64_t kVersionsOfRollbacks = 10;
 
-// What must stay free for the catalogs that follow. A drop or a rebalance is a way to get memory, and needs
-// none.
-uint64_t RoomForCatalogs(const Catalog& catalog, const DraftRecord& draft) {
+// What must stay free for the catalogs that follow, and for the store's upkeep. A drop or a rebalance is a
+// way to get memory, and needs none.
+uint64_t RoomToKeep(const Catalog& catalog, const DraftRecord& draft, const StoreUsage& usage) {
   const auto is_drop = [](const DraftTable& table) { return table.change == ChangeKind::kDrop; };
   if (draft.kind != DraftKind::kPublish || std::ranges::all_of(draft.tables, is_drop)) return 0;
   constexpr uint64_t kBytesPerTable = sizeof(TableEntry) + sizeof(TableRecord);
@@ -35,7 +35,7 @@ uint64_t RoomForCatalogs(const Catalog& catalog, const DraftRecord& draft) {
     all_bytes += bytes;
     most_bytes = std::max(most_bytes, bytes);
   }
-  return kCatalogsInPassing * (all_bytes + kVersionsOfRollbacks * most_bytes);
+  return kCatalogsInPassing * (all_bytes + kVersionsOfRollbacks * most_bytes) + usage.upkeep_bytes;
 }
 
 struct Expectation {
@@ -114,7 +114,7 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   const DraftKey key{draft.id, shard};
   const StoreUsage usage = store_.usage();
   const uint64_t used_bytes = usage.memory_bytes + usage.reserved_bytes;
-  const uint64_t spare_bytes = RoomForCatalogs(catalogs_.known(), draft);
+  const uint64_t spare_bytes = RoomToKeep(catalogs_.known(), draft, usage);
   // The container may run out before the limit does, and the models' rooms must fit that too.
   const uint64_t free_bytes = MemoryRoom();
   const uint64_t most_bytes = std::max<uint64_t>(
@@ -208,7 +208,11 @@ void DraftIntake::OnDiskFailure(const DraftKey& key, const Status& failure) {
 
 Status DraftIntake::Finish(FinishUpload message) {
   SHEAF_ASSIGN(OpenDraft* const open, FindOpen({message.draft, message.shard}));
-  open->finished_uploads[message.upload] = std::move(message.tables);
+  // The others have each been counted with a batch.
+  std::erase_if(message.tables, [](const TableTally& tally) {
+    return tally.upserts == Digest() && tally.deletes == Digest();
+  });
+  open->finished_uploads[message.upload] = PackedTallies(message.tables);
   on_change_();
   return {};
 }

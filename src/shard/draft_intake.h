@@ -54,7 +54,7 @@ class DraftIntake {
     bool begun = false;  // the store has answered
     Status error;
     bool awaits_deletions = false;  // it did not fit, and is opened again once the catalog is stored
-    std::map<Uid, std::vector<TableTally>> finished_uploads;
+    std::map<Uid, PackedTallies> finished_uploads;
     Uploads to_regain;
     bool asks_peers = false;  // AskPeer is under way
     bool gets_parts = false;  // the last that it asked sent something

@@ -27,7 +27,8 @@ void DraftIntake::Replay(const ReplayUpload& request, ReplyTask reply) {
       [&store = store_, request, tally = finished->second]() -> Result<Bytes> {
         SHEAF_ASSIGN(auto batches,
                      store.ReadBack(request.draft, request.upload.ToString(), request.sequence));
-        return Encode(batches ? ReplayedRows{.batches = *std::move(batches)} : ReplayedRows{.tally = tally});
+        return Encode(batches ? ReplayedRows{.batches = *std::move(batches)}
+                              : ReplayedRows{.tally = tally.Unpack()});
       },
       std::move(reply));
 }
@@ -38,9 +39,8 @@ Uploads DraftIntake::ListUploads(const DraftKey& key) const {
   const OpenDraft& open = found->second;
   const std::lock_guard lock(open.inlet->mutex);
   Uploads uploads = open.inlet->begun;
-  const auto is_empty = [](const TableTally& tally) { return tally.upserts.rows + tally.deletes.rows == 0; };
   for (const auto& [upload, tallies] : open.finished_uploads) {
-    if (uploads.contains(upload) || std::ranges::all_of(tallies, is_empty)) uploads[upload].finished = true;
+    if (uploads.contains(upload) || tallies.empty()) uploads[upload].finished = true;
   }
   return uploads;
 }

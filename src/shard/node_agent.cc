@@ -270,6 +270,7 @@ void NodeAgent::TendUnreadRecords() {
 void NodeAgent::OnCatalogChanged() {
   NoteListing();
   GuardDisk();
+  stored_level_ = catalogs_.stored().level;
   LoadWhenDue();
   const CatalogStamp& known = catalogs_.known().stamp;
   if (std::exchange(joined_, known) != known) witness_.Join(known.cluster);
@@ -283,9 +284,12 @@ void NodeAgent::LoadWhenDue() {
 }
 
 void NodeAgent::Load() {
+  constexpr uint32_t kListOfEditsLevel = 5;
+  stored_level_ = catalogs_.stored().level;
   const StoreOptions options{.memory_limit_bytes = context_.options.memory_limit_bytes,
                              .index_seed = context_.options.index_seed,
                              .make_room = [&source = source_] { source.Release(kNever); },
+                             .is_upgraded = [&level = stored_level_] { return level >= kListOfEditsLevel; },
                              .threads = context_.options.loading_threads};
   context_.host.Compute(
       Lane::kStore,

@@ -1,6 +1,7 @@
 // All that a shard node decides. It owns no socket, thread or clock, so the simulation runs it unchanged.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -104,6 +105,7 @@ class NodeAgent {
   Gossip gossip_;
   ReadPath read_path_{Random(Checksum(context_.name())).Fraction()};
   ReadMostly<std::shared_ptr<const ShownView>> view_;
+  std::atomic<uint32_t> stored_level_ = 0;  // the stored catalog's, for the store's lane
   DraftInlets inlets_;
   CopySource source_{read_path_};
   RunningExports exports_{context_.host, link_};

@@ -6,7 +6,7 @@
 #include "shard/disk_traces.h"
 #include "shard/folder_mark.h"
 #include "shard/witness.h"
-#include "store/copy_list.h"
+#include "store/list_file.h"
 
 namespace sheaf {
 namespace {
@@ -39,8 +39,8 @@ Status StampSpare(Env& env, const std::optional<Catalog>& catalog, const Uid& fo
   const Result<std::optional<Catalog>> stamped = Stamped(ReadSpareCatalog(env), founding, kind);
   if (!stamped.ok() || !*stamped) return {};
   const Catalog& spare = **stamped;
-  const auto needs_spare = [&](const CopyRecord& copy) {
-    const Uid& version = copy.key.version;
+  const auto needs_spare = [&](const RecordHandle& copy) {
+    const Uid& version = copy->key.version;
     return spare.FindVersion(version) != nullptr && (!catalog || catalog->FindVersion(version) == nullptr);
   };
   const Result<CopyList> list = ReadCopyList(env);

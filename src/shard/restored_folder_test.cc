@@ -7,7 +7,7 @@
 #include "shard/folder_mark.h"
 #include "shard/test_catalog.h"
 #include "shard/witness.h"
-#include "store/copy_list.h"
+#include "store/list_file.h"
 #include "store/memory_env.h"
 
 namespace sheaf {
@@ -67,7 +67,7 @@ TEST_F(RestoredFolder, ASpareCatalogStaysOnlyIfItAloneNamesAVersionOnTheDisk) {
   const auto stays_beside = [&](const Uid& version) {
     MemoryEnv env;
     env.CopyFrom(env_);
-    const CopyList list{{{.key = {version, 0}}}};
+    const SpeltList list{{{.key = {version, 0}}}};
     SHEAF_CHECK(WriteCheckedFile(env, kCopyListFileName, AsText(Encode(list))).ok());
     SHEAF_CHECK(WriteSpareCatalog(env, control_.catalog).ok() && StampFolder(env, kChild).ok());
     const Result<Catalog> spare = ReadSpareCatalog(env);

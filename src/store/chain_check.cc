@@ -9,7 +9,7 @@ ChainCheck::ChainCheck(LayerReader& reader, Claim claim, uint64_t scratch_bytes,
       claim_(std::move(claim)),
       scratch_bytes_(scratch_bytes),
       seed_(seed),
-      compares_ends_(BytesOf(claim_.removed) + BytesOf(claim_.added) < BytesOf(claim_.chain)) {}
+      compares_ends_(claim_.removed.bytes() + claim_.added.bytes() < claim_.chain.bytes()) {}
 
 Result<ChainCheck::Verdict> ChainCheck::Step() {
   const Chain& end = of_removed_ ? claim_.added : claim_.removed;

@@ -29,11 +29,11 @@ void Compaction::AddLayer(size_t part, Chain& chain) const {
 }
 
 Chain Compaction::Translate(const Chain& chain) const {
-  for (Chain start = chain; !start.empty(); start.pop_back()) {
+  for (Chain start = chain; !start.empty(); start = start.First(start.size() - 1)) {
     const auto found = translations_.find(start);
     if (found == translations_.end()) continue;
     Chain translated = found->second;
-    translated.insert(translated.end(), chain.begin() + std::ssize(start), chain.end());
+    for (Layer& layer : chain.From(start.size())) translated.push_back(std::move(layer));
     return translated;
   }
   return chain;

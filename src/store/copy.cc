@@ -1,6 +1,7 @@
 #include "store/copy.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/text.h"
 #include "store/difference.h"
@@ -23,8 +24,12 @@ Copy::Copy(CopyKey key, std::vector<CopyTable> tables, std::vector<std::shared_p
     : key_(key),
       tables_(std::move(tables)),
       snapshots_(std::move(snapshots)),
+      by_name_(tables_.size()),
       gatherer_(ViewsOf(snapshots_)),
-      note_(std::move(note)) {}
+      note_(std::move(note)) {
+  std::iota(by_name_.begin(), by_name_.end(), 0);
+  std::ranges::sort(by_name_, {}, [&](uint32_t table) -> std::string_view { return tables_[table].name; });
+}
 
 bool Copy::HasSoundViews() const {
   for (size_t table = 0; table < tables_.size(); ++table) {
@@ -35,10 +40,15 @@ bool Copy::HasSoundViews() const {
 
 const std::byte* Copy::Find(uint32_t table, uint64_t id) const { return gatherer_.table(table).Find(id); }
 
+std::optional<uint32_t> Copy::FindTable(std::string_view name) const {
+  const auto name_of = [&](uint32_t table) -> std::string_view { return tables_[table].name; };
+  const auto found = std::ranges::lower_bound(by_name_, name, {}, name_of);
+  return found != by_name_.end() && name_of(*found) == name ? std::optional(*found) : std::nullopt;
+}
+
 const Snapshot* Copy::FindSnapshot(std::string_view name, uint32_t row_bytes) const {
-  const auto found = std::ranges::find(tables_, name, &CopyTable::name);
-  if (found == tables_.end() || found->row_bytes != row_bytes) return nullptr;
-  return snapshots_[found - tables_.begin()].get();
+  const std::optional<uint32_t> table = FindTable(name);
+  return table && tables_[*table].row_bytes == row_bytes ? snapshots_[*table].get() : nullptr;
 }
 
 bool Copy::HasTable(std::string_view name, uint32_t row_bytes) const {

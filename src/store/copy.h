@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -122,6 +123,7 @@ class Copy {
                       const ScanFilter& filter = {}) const;
   void EndScan(const ScanCursor& cursor) const;
 
+  std::optional<uint32_t> FindTable(std::string_view name) const;
   bool HasTable(std::string_view name, uint32_t row_bytes) const;
 
   // How much of a table `other` has too, from 0 to 1, judging by a sample.
@@ -143,6 +145,7 @@ class Copy {
   CopyKey key_;
   std::vector<CopyTable> tables_;
   std::vector<std::shared_ptr<const Snapshot>> snapshots_;
+  std::vector<uint32_t> by_name_;  // Positions in `tables_`.
   Gatherer gatherer_;
   Bytes note_;
 };

@@ -159,9 +159,7 @@ TEST_F(DamageTest, APowerCutBringsBackNoLostListWhoseSegmentsHaveGone) {
 }
 
 TEST_F(DamageTest, ACopyWhoseDigestDiffersIsKeptUntilItIsDropped) {
-  CopyList list = *ReadCopyList(node_.env);
-  ++list.copies.back().tables[0].digest.checksum;
-  ASSERT_OK(WriteCheckedFile(node_.env, kCopyListFileName, AsText(Encode(list))));
+  ASSERT_OK(EditRecord(node_.env, Key(3), [](SpeltList::Record& copy) { ++copy.tables[0].digest.checksum; }));
   ASSERT_THAT(node_.Restart().lost, ElementsAre(Key(3)));
   node_.Drop(1);
   node_.Drop(2);
@@ -211,12 +209,12 @@ TEST_F(DamageTest, ReplacementsThatKeepFailingDoNotFillTheDisk) {
 }
 
 TEST_F(DamageTest, ANewerFormatIsRefusedAndLeftAlone) {
-  const std::array<uint64_t, 2> format_and_checksum = {2, Checksum("future", 2)};
+  const std::array<uint64_t, 2> format_and_checksum = {3, Checksum("future", 3)};
   node_.store.reset();
   ASSERT_OK((*node_.env.Create("copies"))
                 ->Append(std::array<ByteSpan, 3>{
                     AsBytes("SHEAFREC"), std::as_bytes(std::span(format_and_checksum)), AsBytes("future")}));
-  EXPECT_THAT(ShardStore::Open(node_.env, {}, nullptr).status().message(), HasSubstr("has format 2"));
+  EXPECT_THAT(ShardStore::Open(node_.env, {}, nullptr).status().message(), HasSubstr("has format 3"));
   EXPECT_EQ(node_.Segments().size(), 3);
 }
 

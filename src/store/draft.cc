@@ -121,12 +121,14 @@ Status Draft::Write(Writer& writer, uint64_t sequence, std::span<const RecordBat
   for (size_t i = 0; i < batches.size(); ++i) {
     const RecordBatch& batch = batches[i];
     if (IsEmpty(batch)) continue;
-    Received& received = writer.tables[batch.table];
-    received.tally.upserts += tallies[i].upserts;
-    received.tally.deletes += tallies[i].deletes;
-    received.chunks.push_back(chunks[i]);
-    received.sequences.push_back(sequence);
-    if (batch.upserts() > 0) received.row_sizes.insert(batch.row_bytes);
+    const auto [table, is_new] = table_numbers_.try_emplace(batch.table, table_names_.size());
+    if (is_new) table_names_.push_back(batch.table);
+    writer.batches.push_back({.chunk = chunks[i],
+                              .sequence = sequence,
+                              .upserts_checksum = tallies[i].upserts.checksum,
+                              .deletes_checksum = tallies[i].deletes.checksum,
+                              .table = table->second,
+                              .row_bytes = batch.upserts() > 0 ? batch.row_bytes : 0});
     if (slots[i] == nullptr) RemoveStaged(batch.table);
   }
   return {};
@@ -139,14 +141,11 @@ Result<std::optional<std::vector<RecordBatch>>> Draft::ReadBack(const std::strin
   if (Status flushed = segment_ ? segment_->Flush() : Status(); !flushed.ok())
     return Fail(std::move(flushed));
   batches.emplace();
-  for (const auto& [name, received] : writers_.at(writer).tables) {
-    const uint32_t row_bytes = received.row_sizes.empty() ? 0 : *received.row_sizes.begin();
-    for (size_t i = 0; i < received.chunks.size(); ++i) {
-      if (received.sequences[i] != sequence) continue;
-      SHEAF_ASSIGN(batches->emplace_back(),
-                   SegmentReader::ReadUnfinished(env_, segment_number_, received.chunks[i], row_bytes));
-      batches->back().table = name;
-    }
+  for (const Received& received : writers_.at(writer).batches) {
+    if (received.sequence != sequence) continue;
+    SHEAF_ASSIGN(batches->emplace_back(),
+                 SegmentReader::ReadUnfinished(env_, segment_number_, received.chunk, received.row_bytes));
+    batches->back().table = table_names_[received.table];
   }
   return batches;
 }
@@ -157,12 +156,16 @@ Status Draft::CheckTally(const WriterTally& claimed) const {
     TableTally arrived;
   };
   std::map<std::string, Accounts> tables;
-  for (const TableTally& tally : claimed.tables) {
+  for (const TableTally& tally : claimed.tables.Unpack()) {
     tables[tally.table].sent.upserts += tally.upserts;
     tables[tally.table].sent.deletes += tally.deletes;
   }
   if (const auto writer = writers_.find(claimed.writer); writer != writers_.end()) {
-    for (const auto& [name, received] : writer->second.tables) tables[name].arrived = received.tally;
+    for (const Received& received : writer->second.batches) {
+      TableTally& arrived = tables[table_names_[received.table]].arrived;
+      arrived.upserts += received.upserts();
+      arrived.deletes += received.deletes();
+    }
   }
   for (const auto& [name, accounts] : tables) {
     if (accounts.sent == accounts.arrived) continue;
@@ -188,24 +191,27 @@ Result<std::set<std::string>> Draft::CountedWriters(const SealSpec& spec) const 
 }
 
 Result<SegmentIndex> Draft::MakeIndex(const SealSpec& spec, const std::set<std::string>& counted) const {
+  std::vector<const SealTable*> tables(table_names_.size());
+  for (const SealTable& table : spec.tables) {
+    if (const auto number = table_numbers_.find(table.name); number != table_numbers_.end())
+      tables[number->second] = &table;
+  }
   SegmentIndex index;
   for (const std::string& writer : counted) {
-    for (const auto& [name, received] : writers_.at(writer).tables) {
-      const auto table = std::ranges::find(spec.tables, name, &SealTable::name);
-      if (table == spec.tables.end() || table->action == TableAction::kCarry) {
+    for (const Received& received : writers_.at(writer).batches) {
+      const std::string& name = table_names_[received.table];
+      const SealTable* table = tables[received.table];
+      if (table == nullptr || table->action == TableAction::kCarry) {
         return Error(Code::kInvalidArgument, "writer '", writer, "' sent records for table '", name,
                      "', which the version neither replaces nor patches");
       }
-      for (const uint32_t row_bytes : received.row_sizes) {
-        if (row_bytes == table->row_bytes) continue;
-        return Error(Code::kInvalidArgument, "writer '", writer, "' sent rows of ", row_bytes,
+      if (received.chunk.upserts > 0 && received.row_bytes != table->row_bytes) {
+        return Error(Code::kInvalidArgument, "writer '", writer, "' sent rows of ", received.row_bytes,
                      " bytes for table '", name, "', whose rows have ", table->row_bytes);
       }
       SegmentPart& part = index.parts[name];
       part.row_bytes = table->row_bytes;
-      for (const Chunk& chunk : received.chunks) {
-        part.chunks.emplace_back(chunk).writer = static_cast<uint32_t>(index.writers.size());
-      }
+      part.chunks.emplace_back(received.chunk).writer = static_cast<uint32_t>(index.writers.size());
     }
     index.writers.push_back(writer);
   }
@@ -220,6 +226,11 @@ Status Draft::Finish(const SealSpec& spec) {
                                 : Error(Code::kConflict, "the draft was sealed with other writers");
   }
   counted_ = std::move(counted);
+  upserts_.resize(table_names_.size());
+  for (const std::string& writer : *counted_) {
+    for (const Received& received : writers_.at(writer).batches)
+      upserts_[received.table] += received.upserts();
+  }
   if (!segment_) return {};
   const Result<SegmentRef> ref = segment_->Finish(index);
   if (!ref.ok()) return Fail(ref.status());
@@ -235,12 +246,8 @@ std::optional<Layer> Draft::LayerFor(const std::string& table) const {
 
 Digest Draft::UpsertsFor(const std::string& table) const {
   SHEAF_CHECK(counted_.has_value());
-  Digest sum;
-  for (const std::string& writer : *counted_) {
-    const auto& tables = writers_.at(writer).tables;
-    if (const auto found = tables.find(table); found != tables.end()) sum += found->second.tally.upserts;
-  }
-  return sum;
+  const auto number = table_numbers_.find(table);
+  return number == table_numbers_.end() ? Digest() : upserts_[number->second];
 }
 
 std::optional<uint64_t> Draft::DistinctUpserts(const std::string& table) const {

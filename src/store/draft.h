@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -76,15 +77,21 @@ class Draft {
   uint64_t staged_bytes() const { return staged_bytes_; }
 
  private:
+  // One batch. Many writers of many tables make millions, so it is small.
   struct Received {
-    TableTally tally;
-    std::set<uint32_t> row_sizes;  // Of its upserts. Seal refuses more than one.
-    std::vector<Chunk> chunks;
-    std::vector<uint64_t> sequences;  // Of each chunk.
+    Chunk chunk;
+    uint64_t sequence = 0;
+    uint64_t upserts_checksum = 0;  // These two are its tally's.
+    uint64_t deletes_checksum = 0;
+    uint32_t table = 0;      // A position in `table_names_`.
+    uint32_t row_bytes = 0;  // 0 without upserts.
+
+    Digest upserts() const { return {chunk.upserts, upserts_checksum}; }
+    Digest deletes() const { return {chunk.deletes, deletes_checksum}; }
   };
   struct Writer {
     std::set<uint64_t> sequences;
-    std::map<std::string, Received> tables;
+    std::deque<Received> batches;
     uint64_t memory_bytes = 0;
   };
 
@@ -99,13 +106,16 @@ class Draft {
   size_t threads_;
   std::optional<SegmentWriter> segment_;  // From the first record until it is durable.
   std::map<std::string, Writer> writers_;
+  std::vector<std::string> table_names_;
+  std::map<std::string, uint32_t> table_numbers_;
   std::map<std::string, StagedTable> staged_;  // Each has every record that arrived for its table.
   uint64_t staged_bytes_ = 0;
   bool read_soon_ = true;  // Whether the seal will read most of the segment.
   uint64_t record_memory_bytes_ = 0;
   std::map<uint32_t, uint64_t> part_memory_bytes_;  // Of each part's largest writer.
   uint64_t disk_bytes_ = 0;
-  std::optional<std::set<std::string>> counted_;  // Set by Finish, like the layers.
+  std::optional<std::set<std::string>> counted_;  // Set by Finish, like the next two.
+  std::vector<Digest> upserts_;                   // By table number.
   std::map<std::string, Layer> layers_;
   std::map<std::string, uint64_t> distinct_upserts_;
   Status failure_;

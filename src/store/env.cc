@@ -8,21 +8,12 @@
 namespace sheaf {
 namespace {
 
-constexpr uint64_t kCheckedFileFormat = 1;
-
 struct CheckedFileHeader {
   std::array<char, 8> magic = {'S', 'H', 'E', 'A', 'F', 'R', 'E', 'C'};
-  uint64_t format = kCheckedFileFormat;
+  uint64_t format = 0;
   uint64_t checksum = 0;  // Of the content, seeded with the format.
 };
 static_assert(sizeof(CheckedFileHeader) == 24);
-
-Status WriteAndSync(Env& env, const std::string& name, std::string_view content) {
-  const CheckedFileHeader header{.checksum = Checksum(content, kCheckedFileFormat)};
-  SHEAF_ASSIGN(const auto file, env.Create(name));
-  SHEAF_TRY(file->Append(std::array<ByteSpan, 2>{std::as_bytes(std::span(&header, 1)), AsBytes(content)}));
-  return file->Sync();
-}
 
 }  // namespace
 
@@ -33,8 +24,11 @@ Status WriteCheckedFile(Env& env, const std::string& name, std::string_view cont
   return CommitCheckedFile(env, name);
 }
 
-Status StageCheckedFile(Env& env, const std::string& name, std::string_view content) {
-  return WriteAndSync(env, StagedName(name), content);
+Status StageCheckedFile(Env& env, const std::string& name, std::string_view content, uint64_t format) {
+  const CheckedFileHeader header{.format = format, .checksum = Checksum(content, format)};
+  SHEAF_ASSIGN(const auto file, env.Create(StagedName(name)));
+  SHEAF_TRY(file->Append(std::array<ByteSpan, 2>{std::as_bytes(std::span(&header, 1)), AsBytes(content)}));
+  return file->Sync();
 }
 
 Status CommitCheckedFile(Env& env, const std::string& name) {
@@ -43,6 +37,11 @@ Status CommitCheckedFile(Env& env, const std::string& name) {
 }
 
 Result<std::string> ReadCheckedFile(Env& env, const std::string& name) {
+  SHEAF_ASSIGN(CheckedContent file, ReadCheckedFileUpTo(env, name, 1));
+  return std::move(file.content);
+}
+
+Result<CheckedContent> ReadCheckedFileUpTo(Env& env, const std::string& name, uint64_t highest_format) {
   SHEAF_ASSIGN(const auto file, env.Open(name));
   SHEAF_ASSIGN(const uint64_t size, file->Size());
   CheckedFileHeader header;
@@ -53,11 +52,11 @@ Result<std::string> ReadCheckedFile(Env& env, const std::string& name) {
   if (header.magic != CheckedFileHeader().magic || header.checksum != Checksum(content, header.format)) {
     return Error(Code::kCorrupt, name, " fails its checksum");
   }
-  if (header.format != kCheckedFileFormat) {
-    return Error(Code::kInvalidArgument, name, " has format ", header.format, "; this release reads format ",
-                 kCheckedFileFormat);
+  if (header.format == 0 || header.format > highest_format) {
+    return Error(Code::kInvalidArgument, name, " has format ", header.format,
+                 "; this release reads up to format ", highest_format);
   }
-  return content;
+  return CheckedContent{header.format, std::move(content)};
 }
 
 }  // namespace sheaf

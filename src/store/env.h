@@ -104,7 +104,7 @@ Result<std::unique_ptr<Env>> OpenDiskEnv(const std::string& path);
 Status WriteCheckedFile(Env& env, const std::string& name, std::string_view content);
 
 // Its two halves. Only the second can change what `name` holds.
-Status StageCheckedFile(Env& env, const std::string& name, std::string_view content);
+Status StageCheckedFile(Env& env, const std::string& name, std::string_view content, uint64_t format = 1);
 Status CommitCheckedFile(Env& env, const std::string& name);
 // What a process that stops between them leaves, until the next write.
 std::string StagedName(const std::string& name);
@@ -112,6 +112,13 @@ std::string StagedName(const std::string& name);
 // Returns what WriteCheckedFile wrote. Fails with kNotFound if the file is absent, and with kCorrupt if it
 // is damaged, and with kInvalidArgument if a newer release wrote it.
 Result<std::string> ReadCheckedFile(Env& env, const std::string& name);
+
+// The same for a file that has more than the one format.
+struct CheckedContent {
+  uint64_t format = 0;
+  std::string content;
+};
+Result<CheckedContent> ReadCheckedFileUpTo(Env& env, const std::string& name, uint64_t highest_format);
 
 // Whether ReadCheckedFile found the file absent or damaged.
 inline bool IsLost(const Status& failure) {

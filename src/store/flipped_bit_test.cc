@@ -325,8 +325,9 @@ TEST(FlippedBit, InAStagedRowLeavesTheTableToBeReadFromItsSegment) {
     const RecordBatch kept = Batch("t", Fill(kReplace, 1, 1, 4, /*first=*/damaged ? 1 : 0));
     StagedTable::Fill(staged.ClaimFor(kept), kept);
     Crew crew(1);
-    EXPECT_EQ(std::move(staged).Finish(*heap, Tally("w", {&sent, 1}).tables[0].upserts, crew) == nullptr,
-              damaged);
+    EXPECT_EQ(
+        std::move(staged).Finish(*heap, Tally("w", {&sent, 1}).tables.Unpack()[0].upserts, crew) == nullptr,
+        damaged);
   }
 }
 

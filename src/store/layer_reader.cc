@@ -39,7 +39,7 @@ Result<const SegmentPart*> LayerReader::Open(const Layer& layer) {
     Result<SegmentReader> reader = SegmentReader::Open(files_, segment);
     SHEAF_TRY(NoteRead(reader.status()));
     readers_.emplace(segment, *std::move(reader));
-    work_ += (segment.file_bytes - segment.index_offset) * kBytesPerIndexByte;
+    work_ += segment.index_bytes() * kBytesPerIndexByte;
   }
   reader_ = &readers_.at(segment);
   const auto part = reader_->index().parts.find(layer.part);
@@ -50,9 +50,9 @@ Result<const SegmentPart*> LayerReader::Open(const Layer& layer) {
   return &part->second;
 }
 
-Result<uint64_t> LayerReader::CountIds(std::span<const Layer> layers) {
+Result<uint64_t> LayerReader::CountIds(const Chain& chain, size_t from_depth) {
   uint64_t ids = 0;
-  for (const Layer& layer : layers) {
+  for (const Layer& layer : chain.From(from_depth)) {
     SHEAF_ASSIGN(const SegmentPart* const part, Open(layer));
     ids += part->ids();
   }

@@ -22,7 +22,7 @@ class LayerReader {
 
   // The part, which has chunks. It is valid until the next Open, CountIds or Close.
   Result<const SegmentPart*> Open(const Layer& layer);
-  Result<uint64_t> CountIds(std::span<const Layer> layers);
+  Result<uint64_t> CountIds(const Chain& chain, size_t from_depth = 0);
 
   // Of a chunk of that part. Each result is valid until the next of its kind.
   Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk);

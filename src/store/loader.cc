@@ -43,8 +43,7 @@ class TableLoader {
     for (size_t i = 0; with_forks && i + 1 < family.size(); ++i) {
       const Chain& chain = family[i]->chain();
       const size_t common = CommonLayers(chain, family[i + 1]->chain());
-      if (common > 0 && common < chain.size() && !Has(chain))
-        forks.emplace(chain.begin(), chain.begin() + static_cast<ptrdiff_t>(common));
+      if (common > 0 && common < chain.size() && !Has(chain)) forks.insert(chain.First(common));
     }
     const bool has_forks = !forks.empty();
     for (size_t i = 0; i < family.size(); ++i) {
@@ -109,22 +108,21 @@ class TableLoader {
     Relative other_kin;
     for (const auto& [other, snapshot] : loaded_) {
       const size_t common = snapshot->row_bytes() == row_bytes ? CommonLayers(chain, other) : 0;
-      const uint64_t distance =
-          BytesOf(std::span(chain).subspan(common)) + BytesOf(std::span(other).subspan(common));
+      const uint64_t distance = chain.bytes() + other.bytes() - (2 * chain.First(common).bytes());
       Relative& nearest = common == other.size() ? parent : other_kin;
       if (common > 0 && distance <= nearest.distance) nearest = {snapshot.get(), common, distance};
     }
     if (other_kin.distance < parent.distance) {
-      Result<Snapshot::Handle> built = builder_.BuildBeside(*other_kin.snapshot, chain);
+      Result<Snapshot::Handle> built = builder_.BuildBeside(*other_kin.snapshot, chain.From(0));
       if (built.status().code() != Code::kCorrupt) return built;  // That may be the relative's fault.
     }
     if (parent.snapshot != nullptr)
-      return builder_.Build(row_bytes, parent.snapshot, std::span(chain).subspan(parent.common_layers));
+      return builder_.Build(row_bytes, parent.snapshot, chain.From(parent.common_layers));
     if (table != nullptr) {
       SHEAF_ASSIGN(const Snapshot::Handle streamed, streamer_.Load(chain, *table));
       if (streamed != nullptr) return streamed;
     }
-    return builder_.Build(row_bytes, nullptr, chain);
+    return builder_.Build(row_bytes, nullptr, chain.From(0));
   }
 
   TableStreamer& streamer_;
@@ -136,9 +134,9 @@ class TableLoader {
 // By copy, and then by table.
 std::vector<std::vector<Place>> PlacesOf(const CopyList& list) {
   std::vector<std::vector<Place>> places;
-  for (const CopyRecord& record : list.copies) {
+  for (const RecordHandle& record : list.copies) {
     places.emplace_back();
-    for (size_t i = 0; i < record.tables.size(); ++i) places.back().push_back({&record, i});
+    for (size_t i = 0; i < record->tables.size(); ++i) places.back().push_back({record.get(), i});
   }
   return places;
 }
@@ -167,7 +165,7 @@ void LoadFamilies(Env& env, PageHeap& heap, size_t threads, std::map<Layer, Fami
   for (auto& [root, family] : families) {
     const CopyTable& table = family.back()->table();
     if (relatives[root].empty()) room -= std::min(room, MemoryForRows(table.digest.rows, table.row_bytes));
-    jobs.push_back({BytesOf(family.back()->chain()), std::move(family), std::move(relatives[root])});
+    jobs.push_back({family.back()->chain().bytes(), std::move(family), std::move(relatives[root])});
     all_bytes += jobs.back().bytes;
   }
   // The small ones then keep the disk busy while the large ones are indexed.
@@ -203,7 +201,7 @@ void LoadFamilies(Env& env, PageHeap& heap, size_t threads, std::map<Layer, Fami
     load_with(1, /*with_forks=*/false, [&](const Job& job) { return job.has_forks || lacked_room(job); });
 }
 
-Result<HeldCopy> Assemble(const CopyRecord& record, std::span<const Place> places) {
+Result<HeldCopy> Assemble(const RecordHandle& record, std::span<const Place> places) {
   std::vector<Snapshot::Handle> snapshots;
   for (const Place& place : places) {
     if (!place.outcome.ok()) return place.outcome.status().Within(Cat("table '", place.table().name, "'"));
@@ -217,19 +215,19 @@ Result<HeldCopy> Assemble(const CopyRecord& record, std::span<const Place> place
 void LoadCopies(Env& env, PageHeap& heap, size_t threads, const CopyList& list, HeldCopies& copies,
                 Damage& damage, LoadedTables spared) {
   for (const auto& [key, held] : copies) {
-    for (size_t i = 0; i < held.record.chains.size(); ++i) {
-      if (!held.record.chains[i].empty()) spared[held.record.chains[i]] = held.copy->snapshots()[i];
+    for (size_t i = 0; i < held.record->chains.size(); ++i) {
+      if (!held.record->chains[i].empty()) spared[held.record->chains[i]] = held.copy->snapshots()[i];
     }
   }
   std::vector<std::vector<Place>> places = PlacesOf(list);
   LoadFamilies(env, heap, threads, FamiliesOf(places), spared);
   for (size_t i = 0; i < list.copies.size(); ++i) {
-    const CopyRecord& record = list.copies[i];
+    const RecordHandle& record = list.copies[i];
     if (Result<HeldCopy> held = Assemble(record, places[i]); held.ok()) {
-      copies[record.key] = *std::move(held);
+      copies[record->key] = *std::move(held);
     } else {
       damage.findings.push_back(held.status().message());
-      damage.lost.push_back(record.key);
+      damage.lost.push_back(record->key);
     }
   }
 }
@@ -244,9 +242,9 @@ LoadedTables LoadFirstCopies(Env& env, PageHeap& heap, size_t threads, const Cop
   });
   LoadFamilies(env, heap, threads, families, {});
   for (size_t i = 0; i < list.copies.size(); ++i) {
-    if (!is_first(&list.copies[i])) continue;
+    if (!is_first(list.copies[i].get())) continue;
     if (Result<HeldCopy> held = Assemble(list.copies[i], places[i]); held.ok())
-      copies[list.copies[i].key] = *std::move(held);
+      copies[list.copies[i]->key] = *std::move(held);
   }
   LoadedTables loaded;
   for (const auto& [root, family] : families) {

@@ -28,7 +28,9 @@ CopyList LocalStore::CurrentList() const {
 
 std::set<SegmentRef> LocalStore::ListedSegments() const {
   std::set<SegmentRef> segments = SegmentsOf(copies_);
-  for (const auto& [key, record] : aside_.copies()) segments.merge(SegmentsOf(record));
+  for (const auto& [key, record] : aside_.copies())
+    segments.insert(record->segments.begin(), record->segments.end());
+  segments.merge(list_file_.segments());
   return segments;
 }
 
@@ -36,26 +38,26 @@ std::set<SegmentRef> LocalStore::ListedSegments() const {
 // of both stay. An early one keeps nothing, since a full disk needs that room for the list.
 Status LocalStore::WriteList(const CopyList& list, const CopyRecord* replacement) {
   list_stale_ = true;
-  SHEAF_TRY(StageCheckedFile(env_, kCopyListFileName, AsText(Encode(list))));
+  SHEAF_TRY(list_file_.Stage(list));
   if (replacement != nullptr) {
-    for (const SegmentRef& ref : SegmentsOf(*replacement)) doubtful_segments_.insert(ref.number);
+    for (const SegmentRef& ref : replacement->segments) doubtful_segments_.insert(ref.number);
   }
-  SHEAF_TRY(CommitCheckedFile(env_, kCopyListFileName));
+  SHEAF_TRY(list_file_.Commit());
   list_stale_ = false;
   doubtful_segments_.clear();
   return {};
 }
 
 // Only one try at a replacement is in doubt at a time, or their segments would pile up.
-Status LocalStore::WriteListWith(const CopyRecord& record) {
+Status LocalStore::WriteListWith(const RecordHandle& record) {
   CopyList list = CurrentList();
-  const bool replaces = aside_.copies().contains(record.key);
+  const bool replaces = aside_.copies().contains(record->key);
   if (replaces && !doubtful_segments_.empty()) {
     SHEAF_TRY(WriteList(list));
   }
-  std::erase_if(list.copies, [&](const CopyRecord& aside) { return aside.key == record.key; });
+  std::erase_if(list.copies, [&](const RecordHandle& aside) { return aside->key == record->key; });
   list.copies.push_back(record);
-  return WriteList(list, replaces ? &record : nullptr);
+  return WriteList(list, replaces ? record.get() : nullptr);
 }
 
 uint64_t LocalStore::NewSegmentNumber() {
@@ -100,6 +102,7 @@ void LocalStore::UpdateUsage() {
   for (const auto& [key, draft] : drafts_) {
     if (draft.records.failure().ok()) file_bytes[draft.records.segment_number()] = draft.records.disk_bytes();
   }
+  upkeep_bytes_ = Sweep::MemoryFor(SegmentsOf(copies_));
   uint64_t disk_bytes = 0;
   for (const auto& [number, bytes] : file_bytes) disk_bytes += bytes;
   disk_bytes_ = disk_bytes;

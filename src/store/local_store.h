@@ -16,8 +16,8 @@
 
 #include "base/status.h"
 #include "store/copy_directory.h"
-#include "store/copy_list.h"
 #include "store/draft.h"
+#include "store/list_file.h"
 #include "store/loader.h"
 #include "store/restoration.h"
 #include "store/scrubber.h"
@@ -54,7 +54,8 @@ class LocalStore final : public ShardStore {
 
   CopyHandle Find(const CopyKey& key) const override { return directory_.Find(key); }
   StoreUsage usage() const override {
-    return {memory_bytes_, reserved_bytes_, disk_bytes_, damaged_, check_due_, sweep_overdue_, purging_};
+    return {memory_bytes_, reserved_bytes_, disk_bytes_,    upkeep_bytes_,
+            damaged_,      check_due_,      sweep_overdue_, purging_};
   }
   std::vector<CopyKey> List() const override { return KeysOf(copies_); }
   std::vector<DraftKey> ListDrafts() const override { return KeysOf(drafts_); }
@@ -103,12 +104,12 @@ class LocalStore final : public ShardStore {
   Result<CopyHandle> SealNew(const SealSpec& spec, Draft* draft, std::optional<Conflict>* conflict);
   Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, Draft* draft, bool reuses_slots,
                               TableBuilder& builder) const;
-  Status EnsureDurable(const CopyRecord& record);
+  Status EnsureDurable(const CopyKey& key);
 
   Result<bool> MaintainStep();
   Result<bool> RestoreStep();
   Result<bool> SweepStep();
-  void OweSweep(uint64_t written_bytes);
+  void OweSweep(uint64_t written_bytes, size_t chunks);
   const Compaction* compaction() const {
     return restoration_ ? static_cast<const Compaction*>(&*restoration_) : sweep_ ? &*sweep_ : nullptr;
   }
@@ -124,7 +125,7 @@ class LocalStore final : public ShardStore {
   CopyList CurrentList() const;
   std::set<SegmentRef> ListedSegments() const;
   Status WriteList(const CopyList& list, const CopyRecord* replacement = nullptr);
-  Status WriteListWith(const CopyRecord& record);
+  Status WriteListWith(const RecordHandle& record);
   uint64_t NewSegmentNumber();
   void Publish();
   void Tidy();
@@ -135,6 +136,7 @@ class LocalStore final : public ShardStore {
   StoreOptions options_;
   std::shared_ptr<PageHeap> heap_ =
       std::make_shared<PageHeap>(options_.memory_limit_bytes, options_.index_seed);
+  ListFile list_file_{env_, options_.is_upgraded, [this] { return NewSegmentNumber(); }};
   HeldCopies copies_;
   CopyDirectory directory_;  // The handles of `copies_`, for other threads.
   SetAside aside_{env_};     // No key is both here and in `copies_`.
@@ -162,6 +164,7 @@ class LocalStore final : public ShardStore {
   std::atomic<uint64_t> memory_bytes_ = 0;
   std::atomic<uint64_t> reserved_bytes_ = 0;
   std::atomic<uint64_t> disk_bytes_ = 0;
+  std::atomic<uint64_t> upkeep_bytes_ = 0;
   std::atomic<bool> damaged_ = false;
   std::atomic<bool> check_due_ = false;
   std::atomic<bool> sweep_overdue_ = false;

@@ -179,7 +179,7 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
   }
   // Appends are many, so they do not go through every segment.
   disk_bytes_ += records.disk_bytes() - disk_before;
-  OweSweep(records.disk_bytes() - disk_before);
+  OweSweep(records.disk_bytes() - disk_before, batches.size());
   CountMemory();
   return {};
 }
@@ -187,9 +187,9 @@ Status LocalStore::Append(const DraftKey& key, const std::string& writer, uint64
 Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict>* conflict) {
   SHEAF_TRY(CheckTables(spec));
   if (const auto held = copies_.find(spec.key); held != copies_.end()) {
-    SHEAF_TRY(CheckOutcome(spec, held->second.record.tables));
-    SHEAF_TRY(EnsureDurable(held->second.record));
-    if (list_stale_ || !ReadCopyList(env_).ok()) {
+    SHEAF_TRY(CheckOutcome(spec, held->second.record->tables));
+    SHEAF_TRY(EnsureDurable(spec.key));
+    if (list_stale_ || !list_file_.Verify().ok()) {
       SHEAF_TRY(WriteList(CurrentList()));
     }
     return held->second.copy;
@@ -225,7 +225,7 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
     const auto found = copies_.find(*key);
     if (found == copies_.end()) return Error(Code::kNotFound, "the node lacks the base, ", *key);
     bases[key] = &found->second;
-    SHEAF_TRY(EnsureDurable(found->second.record));
+    SHEAF_TRY(EnsureDurable(*key));
   }
   if (draft != nullptr) {
     SHEAF_TRY(draft->Finish(spec));
@@ -251,9 +251,10 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
     SHEAF_TRY(draft->Sync());
   }
 
-  SHEAF_TRY(WriteListWith(record));
+  RecordHandle frozen = Freeze(std::move(record));
+  SHEAF_TRY(WriteListWith(frozen));
   aside_.Remove(spec.key);
-  copies_[spec.key] = HeldCopy::Of(std::move(record), std::move(snapshots));
+  copies_[spec.key] = HeldCopy::Of(std::move(frozen), std::move(snapshots));
   Publish();
   return copies_[spec.key].copy;
 }
@@ -262,13 +263,11 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
                                         bool reuses_slots, TableBuilder& builder) const {
   SealedTable sealed;
   if (table.action != TableAction::kReplace) {
-    const std::vector<CopyTable>& tables = base->record.tables;
-    const auto old = std::ranges::find(tables, table.name, &CopyTable::name);
-    if (old == tables.end()) return Error(Code::kInvalidArgument, "the base has no such table");
-    if (old->row_bytes != table.row_bytes) {
-      return Error(Code::kInvalidArgument, "its rows have ", old->row_bytes, " bytes, not ", table.row_bytes);
-    }
-    sealed = {base->record.chains[old - tables.begin()], base->copy->snapshots()[old - tables.begin()]};
+    const std::optional<uint32_t> old = base->copy->FindTable(table.name);
+    if (!old) return Error(Code::kInvalidArgument, "the base has no such table");
+    if (const uint32_t row_bytes = base->record->tables[*old].row_bytes; row_bytes != table.row_bytes)
+      return Error(Code::kInvalidArgument, "its rows have ", row_bytes, " bytes, not ", table.row_bytes);
+    sealed = {base->record->chains[*old], base->copy->snapshots()[*old]};
   }
   const std::optional<Layer> layer = draft != nullptr ? draft->LayerFor(table.name) : std::nullopt;
   if (!layer) {
@@ -280,10 +279,10 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
   sealed.chain.push_back(*layer);
   // A draft that is sealed again mostly yields tables that the node has already.
   for (const auto& [key, held] : copies_) {
-    const auto& chains = held.record.chains;
-    if (const auto same = std::ranges::find(chains, sealed.chain); same != chains.end()) {
-      const Snapshot::Handle& snapshot = held.copy->snapshots()[same - chains.begin()];
-      if (snapshot->row_bytes() == table.row_bytes) return SealedTable{std::move(sealed.chain), snapshot};
+    const std::optional<uint32_t> same = held.copy->FindTable(table.name);
+    if (same && held.record->chains[*same] == sealed.chain &&
+        held.record->tables[*same].row_bytes == table.row_bytes) {
+      return SealedTable{held.record->chains[*same], held.copy->snapshots()[*same]};
     }
   }
   const Digest tally = draft->UpsertsFor(table.name);
@@ -301,8 +300,8 @@ Result<SealedTable> LocalStore::SealOne(const SealTable& table, const HeldCopy* 
 
 // A seal vouches for the segments that it inherits. This checks that they are there and whole, and first
 // rewrites any that is known to be damaged. Reading all their rows is left to the scrub.
-Status LocalStore::EnsureDurable(const CopyRecord& record) {
-  for (const SegmentRef& ref : SegmentsOf(record)) {
+Status LocalStore::EnsureDurable(const CopyKey& key) {
+  for (const SegmentRef& ref : copies_.at(key).record->segments) {
     const Status status = SegmentReader::Check(env_, ref);
     if (NeedsRewriting(status)) {
       NoteDamaged(ref.number);
@@ -311,7 +310,7 @@ Status LocalStore::EnsureDurable(const CopyRecord& record) {
     }
   }
   const auto is_damaged = [&](const SegmentRef& ref) { return damaged_segments_.contains(ref.number); };
-  while (std::ranges::any_of(SegmentsOf(record), is_damaged)) {
+  while (std::ranges::any_of(copies_.at(key).record->segments, is_damaged)) {
     const Result<bool> step = RestoreStep();
     Tidy();
     if (!step.ok()) return step.status().Within("cannot rewrite a damaged segment");

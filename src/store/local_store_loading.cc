@@ -32,7 +32,7 @@ Status LocalStore::Recover(std::span<const CopyKey> first) {
   last_segment_number_ =
       std::max(segments_.empty() ? 0 : *segments_.rbegin(), aside_.last_unlisted_segment());
 
-  const Result<CopyList> list = ReadCopyList(env_);
+  const Result<CopyList> list = list_file_.Read();
   const bool absent = list.status().code() == Code::kNotFound;
   const bool unread = list.status().code() == Code::kIoError;
   if (list.status().code() == Code::kCorrupt || unread ||
@@ -44,11 +44,11 @@ Status LocalStore::Recover(std::span<const CopyKey> first) {
     std::ignore = WriteList({});
   } else {
     SHEAF_TRY(list);
-    for (const CopyRecord& record : list->copies) {
-      for (const SegmentRef& ref : SegmentsOf(record)) {
+    for (const RecordHandle& record : list->copies) {
+      for (const SegmentRef& ref : record->segments) {
         last_segment_number_ = std::max(last_segment_number_, ref.number);
       }
-      aside_.IsRejected(record) ? aside_.Add(record) : unloaded_.copies.push_back(record);
+      aside_.IsRejected(*record) ? aside_.Add(record) : unloaded_.copies.push_back(record);
     }
     heap_->set_limit_bytes(PageHeap::kLoadingLimit);
     loaded_early_ = LoadFirstCopies(env_, *heap_, options_.threads, unloaded_, first, copies_);
@@ -82,9 +82,9 @@ void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared)
   LoadCopies(env_, *heap_, options_.threads, list, copies_, damage, std::move(spared));
   ReleaseSpareMemory(copies_);
   heap_->set_limit_bytes(options_.memory_limit_bytes);
-  for (const CopyRecord& record : list.copies) {
-    if (copies_.contains(record.key)) {
-      aside_.Remove(record.key);
+  for (const RecordHandle& record : list.copies) {
+    if (copies_.contains(record->key)) {
+      aside_.Remove(record->key);
     } else {
       aside_.Add(record);
     }
@@ -94,7 +94,7 @@ void LocalStore::Load(const CopyList& list, Damage& damage, LoadedTables spared)
 Unserved LocalStore::ListUnserved() const {
   Unserved unserved{.unlisted = !aside_.lists().empty(), .unread = aside_.has_unread_list()};
   for (const auto& [key, record] : aside_.copies())
-    unserved.copies[key] = {record.tables, aside_.IsRejected(record)};
+    unserved.copies[key] = {record->tables, aside_.IsRejected(*record)};
   return unserved;
 }
 
@@ -124,16 +124,16 @@ std::vector<CopyHandle> LocalStore::Reload(std::span<const CopyKey> keys) {
   RecoverLostLists();
   Tidy();
   std::vector<CopyHandle> loaded;
-  for (const CopyRecord& record : list.copies) {
-    if (CopyHandle copy = Find(record.key)) loaded.push_back(std::move(copy));
+  for (const RecordHandle& record : list.copies) {
+    if (CopyHandle copy = Find(record->key)) loaded.push_back(std::move(copy));
   }
   return loaded;
 }
 
 void LocalStore::RecoverLostLists() {
   for (const auto& [number, list] : aside_.ReadLists()) {
-    for (const CopyRecord& record : list.copies) {
-      if (!copies_.contains(record.key) && !aside_.copies().contains(record.key)) aside_.Add(record);
+    for (const RecordHandle& record : list.copies) {
+      if (!copies_.contains(record->key) && !aside_.copies().contains(record->key)) aside_.Add(record);
     }
     if (WriteList(CurrentList()).ok()) aside_.RemoveList(number);
   }

@@ -15,7 +15,7 @@ ScrubProgress LocalStore::Scrub(uint64_t max_bytes) {
   ScrubProgress progress;
   if (!scrubber_) {
     scrubber_.emplace(env_, copies_);
-    const Status read = ReadCopyList(env_).status();
+    const Status read = list_file_.Verify();
     // A lost list is set aside, and no other need be written until there is a copy.
     const bool needs_none = read.code() == Code::kNotFound && copies_.empty();
     if (!read.ok() && read.code() != Code::kOverloaded && !needs_none) {
@@ -84,16 +84,16 @@ void LocalStore::ReloadFromDisk(const Scrubber::Findings& findings) {
   CopyList list;
   LoadedTables spared;
   for (const auto& [key, held] : copies_) {
-    const CopyRecord& record = held.record;
+    const CopyRecord& record = *held.record;
     if (std::ranges::none_of(record.tables, is_damaged)) continue;
-    list.copies.push_back(record);
+    list.copies.push_back(held.record);
     for (size_t i = 0; i < record.tables.size(); ++i) {
       if (!is_damaged(record.tables[i]) && !record.chains[i].empty())
         spared[record.chains[i]] = held.copy->snapshots()[i];
     }
   }
   if (findings.passes_checks || !LoadBeside(list, spared)) {
-    for (const CopyRecord& record : list.copies) copies_.erase(record.key);
+    for (const RecordHandle& record : list.copies) copies_.erase(record->key);
     Publish();
     directory_.Reclaim();
     Load(list, unreported_, std::move(spared));
@@ -105,7 +105,7 @@ void LocalStore::ReloadFromDisk(const Scrubber::Findings& findings) {
 // Replaces all of these copies in one step, or none.
 bool LocalStore::LoadBeside(const CopyList& list, LoadedTables spared) {
   HeldCopies next = copies_;
-  for (const CopyRecord& record : list.copies) next.erase(record.key);
+  for (const RecordHandle& record : list.copies) next.erase(record->key);
   Damage failures;
   LoadCopies(env_, *heap_, options_.threads, list, next, failures, std::move(spared));
   if (!failures.lost.empty()) return false;

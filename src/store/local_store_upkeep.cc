@@ -7,6 +7,8 @@ namespace {
 
 // A sweep's work is about three times the live bytes, so it ends before a tenth of them more are written.
 constexpr uint64_t kSweptPerWrittenByte = 32;
+// A merge visits each chunk three times, and should end before half as many more are written.
+constexpr uint64_t kSweptPerWrittenChunk = 8 * Sweep::kLeastBytesPerChunk;
 // Uploads and seals wait for a step.
 constexpr uint64_t kMostOwedBytes = uint64_t{256} << 20;
 
@@ -65,9 +67,10 @@ void LocalStore::Purge() {
 }
 
 // Writers and the sweep share a thread, so turns alone would let writers outrun it when that is slow.
-void LocalStore::OweSweep(uint64_t written_bytes) {
+void LocalStore::OweSweep(uint64_t written_bytes, size_t chunks) {
   if (!sweep_ || !sweep_overdue_) return;
-  sweep_owed_bytes_ = std::min(sweep_owed_bytes_ + (written_bytes * kSweptPerWrittenByte), kMostOwedBytes);
+  const uint64_t owed = (written_bytes * kSweptPerWrittenByte) + (chunks * kSweptPerWrittenChunk);
+  sweep_owed_bytes_ = std::min(sweep_owed_bytes_ + owed, kMostOwedBytes);
 }
 
 Result<bool> LocalStore::SweepStep() {
@@ -102,13 +105,16 @@ Result<bool> LocalStore::SweepStep() {
 Status LocalStore::CommitCompaction(const Compaction& compaction) {
   SHEAF_TRY(env_.SyncFolder());
   CopyList list = CurrentList();
-  for (CopyRecord& record : list.copies) {
-    for (Chain& chain : record.chains) chain = compaction.Translate(chain);
+  ChainPool chains;
+  for (RecordHandle& record : list.copies) {
+    CopyRecord translated = *record;
+    for (Chain& chain : translated.chains) chain = chains.Share(compaction.Translate(chain));
+    if (translated.chains != record->chains) record = Freeze(std::move(translated));
   }
   doubtful_segments_.insert(compaction.segment_number());
   SHEAF_TRY(WriteList(list));
-  for (CopyRecord& record : list.copies) {
-    if (const auto held = copies_.find(record.key); held != copies_.end()) {
+  for (RecordHandle& record : list.copies) {
+    if (const auto held = copies_.find(record->key); held != copies_.end()) {
       held->second.record = std::move(record);
     } else {
       aside_.Add(record);

@@ -15,17 +15,13 @@ std::vector<Restoration::Rewrite> Restoration::Plan(const HeldCopies& copies,
   for (const TableState& state : FindStates(copies)) {
     if (std::ranges::none_of(state.own_layers(), is_damaged)) continue;
     const Chain& chain = state.chain;
-    Rewrite rewrite{chain,
-                    state.content,
-                    {chain.begin(), chain.end() - std::ssize(state.own_layers())},
-                    state.parent,
+    Rewrite rewrite{chain, state.content, chain.First(state.parent_layers), state.parent,
                     state.parent_layers};
-    uint64_t fewest_bytes = BytesOf(state.own_layers());
+    uint64_t fewest_bytes = state.own_bytes();
     for (const Rewrite& other : plan | std::views::reverse) {
       const size_t common = CommonLayers(chain, other.chain);
       if (common <= state.parent_layers) break;
-      const uint64_t bytes =
-          BytesOf(std::span(chain).subspan(common)) + BytesOf(std::span(other.chain).subspan(common));
+      const uint64_t bytes = chain.bytes() + other.chain.bytes() - (2 * chain.First(common).bytes());
       // The other's copy may be dropped meanwhile, and its own layers with it.
       if (bytes >= fewest_bytes || other.kept_layers > common) continue;
       fewest_bytes = bytes;

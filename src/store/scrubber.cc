@@ -16,10 +16,10 @@ constexpr uint64_t kReadAheadBytes = uint64_t{4} << 20;
 Scrubber::Scrubber(Env& env, const HeldCopies& copies) : env_(env) {
   std::set<const Snapshot*> seen;
   for (const auto& [key, held] : copies) {
-    for (size_t i = 0; i < held.record.tables.size(); ++i) {
+    for (size_t i = 0; i < held.record->tables.size(); ++i) {
       const Snapshot::Handle& snapshot = held.copy->snapshots()[i];
       if (!seen.insert(snapshot.get()).second) continue;
-      snapshots_.push_back({held.record.tables[i].name, snapshot, &snapshot->arena()});
+      snapshots_.push_back({held.record->tables[i].name, snapshot, &snapshot->arena()});
       pass_bytes_ += snapshot->digest().rows * snapshot->arena().stride();
     }
   }

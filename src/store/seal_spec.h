@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,14 +39,26 @@ struct SealTable {
   TableAction action = TableAction::kCarry;
   std::optional<Digest> expected;  // If set, the seal fails unless the new table has this content.
   std::optional<CopyKey> lender;   // If set, it is the base for this table.
-  SHEAF_FIELDS(name, row_bytes, action, expected, lender)
+};
+
+// A draft has tallies for each writer and table, so they stay encoded, and copies share them.
+class PackedTallies {
+ public:
+  PackedTallies() : PackedTallies(std::vector<TableTally>()) {}
+  explicit PackedTallies(const std::vector<TableTally>& tallies)
+      : encoded_(std::make_shared<std::string>(AsText(Encode(tallies)))) {}
+
+  std::vector<TableTally> Unpack() const { return *Decode<std::vector<TableTally>>(AsBytes(*encoded_)); }
+  bool empty() const { return encoded_->size() == sizeof(uint32_t); }
+
+ private:
+  std::shared_ptr<const std::string> encoded_;
 };
 
 // One writer's own account of what it sent to this shard. Tables that it sent nothing for may be left out.
 struct WriterTally {
   std::string writer;
-  std::vector<TableTally> tables;
-  SHEAF_FIELDS(writer, tables)
+  PackedTallies tables;
 };
 
 struct SealSpec {
@@ -69,8 +82,6 @@ struct SealSpec {
 
   // Whatever the store's owner wants to keep with the copy.
   Bytes note;
-
-  SHEAF_FIELDS(key, number, base, draft, tables, writers, note)
 };
 
 // Two records of one draft that disagree about an ID.

@@ -82,10 +82,9 @@ Result<std::vector<Chunk>> SegmentWriter::Append(std::span<const RecordBatch> ba
   return chunks;
 }
 
-Result<SegmentRef> SegmentWriter::Finish(const SegmentIndex& index) {
-  const Bytes encoded = Encode(index);
-  const SegmentRef ref{number_, bytes_, bytes_ + encoded.size(), Checksum(encoded)};
-  SHEAF_TRY(Write(std::array<ByteSpan, 1>{encoded}));
+Result<SegmentRef> SegmentWriter::FinishEncoded(ByteSpan index) {
+  const SegmentRef ref{number_, bytes_, bytes_ + index.size(), Checksum(index)};
+  SHEAF_TRY(Write(std::array{index}));
   SHEAF_TRY(file_->Flush());
   return ref;
 }
@@ -97,9 +96,9 @@ Result<SegmentReader> SegmentReader::OpenFile(Env& env, const SegmentRef& ref) {
   return SegmentReader(*std::move(file), ref.number);
 }
 
-Status SegmentReader::Check(Env& env, const SegmentRef& ref) {
+Result<Buffer> SegmentReader::ReadEncodedIndex(Env& env, const SegmentRef& ref) {
   SHEAF_ASSIGN(SegmentReader reader, OpenFile(env, ref));
-  return reader.ReadEncodedIndex(ref).status();
+  return reader.ReadEncodedIndex(ref);
 }
 
 Result<SegmentReader> SegmentReader::Open(Env& env, const SegmentRef& ref) {

@@ -35,6 +35,7 @@ struct SegmentRef {
 
   // Those between the header and the index.
   uint64_t record_bytes() const;
+  uint64_t index_bytes() const { return file_bytes - index_offset; }
 
   auto operator<=>(const SegmentRef&) const = default;
 };
@@ -86,7 +87,9 @@ class SegmentWriter {
   Status Flush() { return file_->Flush(); }
 
   // Ends the file. Chunks that `index` leaves out are never read. The file can be read from now on.
-  Result<SegmentRef> Finish(const SegmentIndex& index);
+  Result<SegmentRef> Finish(const SegmentIndex& index) { return FinishEncoded(Encode(index)); }
+  // The same with any bytes for an index. Only SegmentReader::ReadEncodedIndex and Check take such a file.
+  Result<SegmentRef> FinishEncoded(ByteSpan index);
 
   // Makes the content durable, though not the name.
   Status Sync() { return file_->Sync(); }
@@ -114,7 +117,8 @@ class SegmentReader {
   static Result<SegmentReader> Open(FilePool& files, const SegmentRef& ref);
 
   // Fails where Open would, for a segment that has been opened before. It is much cheaper.
-  static Status Check(Env& env, const SegmentRef& ref);
+  static Status Check(Env& env, const SegmentRef& ref) { return ReadEncodedIndex(env, ref).status(); }
+  static Result<Buffer> ReadEncodedIndex(Env& env, const SegmentRef& ref);
 
   // One chunk of a segment that may have no index yet, as a batch without its table's name.
   static Result<RecordBatch> ReadUnfinished(Env& env, uint64_t number, const Chunk& chunk,

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "store/copy_list.h"
 #include "store/difference.h"
+#include "store/list_file.h"
 #include "store/memory_env.h"
 #include "store/store.h"
 #include "store/table_builder.h"
@@ -46,7 +47,7 @@ void BuildEveryPart(Env& env, const SegmentRef& ref) {
   Snapshot::Handle last;
   for (const auto& [name, part] : reader->index().parts) {
     const Snapshot* base = last != nullptr && last->row_bytes() == part.row_bytes ? last.get() : nullptr;
-    const Result<Snapshot::Handle> built = builder.Build(part.row_bytes, base, Chain{{ref, name}});
+    const Result<Snapshot::Handle> built = builder.Build(part.row_bytes, base, std::array{Layer{ref, name}});
     if (!built.ok()) continue;
     last = *built;
     Digest digest;
@@ -57,16 +58,15 @@ void BuildEveryPart(Env& env, const SegmentRef& ref) {
 }
 
 void OpenStore(Env& env, ByteSpan encoded_list, const SegmentRef& ref) {
-  Result<CopyList> list = Decode<CopyList>(encoded_list);
+  Result<ListHead> list = Decode<ListHead>(encoded_list);
   if (!list.ok()) return;
-  for (CopyRecord& record : list->copies) {
-    for (Chain& chain : record.chains) {
-      for (Layer& layer : chain) {
-        if (layer.segment.number == ref.number) layer.segment = ref;
-      }
+  for (ListEdit& edit : list->edits) {
+    for (SegmentRef& segment : edit.segments) {
+      if (segment.number == ref.number) segment = ref;
     }
   }
-  SHEAF_CHECK(WriteCheckedFile(env, kCopyListFileName, AsText(Encode(*list))).ok());
+  SHEAF_CHECK(StageCheckedFile(env, kCopyListFileName, AsText(Encode(*list)), ListHead::kFormat).ok());
+  SHEAF_CHECK(CommitCheckedFile(env, kCopyListFileName).ok());
   const auto store = ShardStore::Open(env, {}, nullptr);
   SHEAF_CHECK(store.ok());
   for (const CopyKey& key : (*store)->List()) {
@@ -102,14 +102,16 @@ Folder MakeValidFolder() {
   const SegmentRef ref = *writer.Finish(index);
 
   const auto heap = std::make_shared<PageHeap>(0);
-  CopyList list;
+  Records records;
   Chain chain;
   for (const auto& [name, part] : index.parts) {
     chain.push_back({ref, name, part.bytes()});
     SegmentShelf shelf(env, /*cold=*/true);
-    const Digest digest = (*TableBuilder(shelf, *heap).Build(2, nullptr, chain))->digest();
-    list.copies.push_back({{{1, chain.size()}, 0}, chain.size(), {{"t", 2, digest}}, {chain}});
+    const Digest digest = (*TableBuilder(shelf, *heap).Build(2, nullptr, chain.From(0)))->digest();
+    const CopyKey key{{1, chain.size()}, 0};
+    records[key] = Freeze({key, chain.size(), {{"t", 2, digest}}, {chain}});
   }
+  const ListHead list{.edits = EditsBetween({}, records)};
   return {std::string(AsText(Encode(list))), std::string(AsText(Encode(index))), body};
 }
 

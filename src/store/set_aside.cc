@@ -19,7 +19,7 @@ void SetAside::Recover(std::span<const std::string> names) {
   unread_lists_ = lists_;
   // If this is lost, the owner rejects the same copies again.
   if (const Result<CopyList> rejected = ReadCopyList(env_, kRejectedFileName); rejected.ok()) {
-    for (const CopyRecord& record : rejected->copies) rejected_[record.key] = record.tables;
+    for (const RecordHandle& record : rejected->copies) rejected_[record->key] = record->tables;
   }
 }
 
@@ -28,9 +28,9 @@ bool SetAside::IsRejected(const CopyRecord& record) const {
   return found != rejected_.end() && found->second == record.tables;
 }
 
-void SetAside::Reject(const CopyRecord& record) {
+void SetAside::Reject(const RecordHandle& record) {
   Add(record);
-  rejected_[record.key] = record.tables;
+  rejected_[record->key] = record->tables;
   WriteRejected();
 }
 
@@ -41,9 +41,11 @@ bool SetAside::Remove(const CopyKey& key) {
 }
 
 void SetAside::WriteRejected() {
-  CopyList list;
+  SpeltList list;
   for (const auto& [key, record] : copies_) {
-    if (IsRejected(record)) list.copies.push_back(record);
+    if (!IsRejected(*record)) continue;
+    list.copies.push_back({.key = key, .tables = record->tables});
+    list.copies.back().chains.resize(record->tables.size());
   }
   std::ignore = list.copies.empty() ? env_.Remove(kRejectedFileName)
                                     : WriteCheckedFile(env_, kRejectedFileName, AsText(Encode(list)));

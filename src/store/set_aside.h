@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "store/copy_list.h"
 #include "store/env.h"
+#include "store/list_file.h"
 
 namespace sheaf {
 
@@ -25,11 +25,11 @@ class SetAside {
   // At a start, with the names in the folder.
   void Recover(std::span<const std::string> names);
 
-  const std::map<CopyKey, CopyRecord>& copies() const { return copies_; }
+  const Records& copies() const { return copies_; }
   bool IsRejected(const CopyRecord& record) const;
 
-  void Add(const CopyRecord& record) { copies_[record.key] = record; }
-  void Reject(const CopyRecord& record);
+  void Add(const RecordHandle& record) { copies_[record->key] = record; }
+  void Reject(const RecordHandle& record);
 
   // The copy has been loaded, replaced or dropped. Returns whether it was set aside.
   bool Remove(const CopyKey& key);
@@ -52,7 +52,7 @@ class SetAside {
   void WriteRejected();
 
   Env& env_;
-  std::map<CopyKey, CopyRecord> copies_;
+  Records copies_;
   std::map<CopyKey, std::vector<CopyTable>> rejected_;
   std::set<uint64_t> lists_;
   std::set<uint64_t> unread_lists_;

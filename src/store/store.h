@@ -31,6 +31,8 @@ struct StoreOptions {
   uint64_t index_seed = RandomSeed();  // Whoever chooses IDs must not know it.
   // Called before a draft is refused memory, to release any handles of dropped copies that can be spared.
   std::function<void()> make_room = [] {};
+  // Whether every server is of level 5 or above. Until then the folder stays as the last release can open it.
+  std::function<bool()> is_upgraded = [] { return true; };
   Duration scan_patience = 30s;  // Scrub frees the sorted IDs of a scan that has asked for nothing this long.
   size_t threads = 1;            // The most that one call may use for loading or indexing many rows.
 };
@@ -39,6 +41,7 @@ struct StoreUsage {
   uint64_t memory_bytes = 0;    // Rows and indexes.
   uint64_t reserved_bytes = 0;  // Promised to drafts.
   uint64_t disk_bytes = 0;      // Segments, drafts' and lost lists' included.
+  uint64_t upkeep_bytes = 0;    // The most that a compaction or a scrub needs for the segments' indexes.
   bool damaged = false;         // A file of a copy that is served has yet to be rewritten.
   bool check_due = false;       // A seal or upkeep has met damaged memory, so call CheckMemory.
   bool sweep_overdue = false;   // Dead rows will outgrow their room unless Maintain is called at full pace.

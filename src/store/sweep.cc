@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <iterator>
 #include <utility>
 
 #include "base/status.h"
@@ -16,8 +17,14 @@ constexpr uint64_t kLeastDeadBytes = uint64_t{64} << 10;
 // Tiny deltas waste few bytes, but each is a file.
 constexpr size_t kMostLayers = 32;
 constexpr size_t kLeastMergedLayers = 8;
+// Each takes memory too, so where many tables change their chains are merged sooner.
+constexpr size_t kMostLayersOfAll = 16'384;
 
-constexpr size_t kLeastBytesPerChunk = 4096;  // As a step's work is counted.
+// An index is decoded beside its bytes. A layer also has a survey and a run, and is this long there at least.
+constexpr uint64_t kMemoryPerIndexByte = 3;
+constexpr uint64_t kMemoryPerLayer = 400;
+constexpr uint64_t kLeastIndexBytesPerLayer = 57;
+
 // A chain's deletes are checked against its parent's rows only if those take at most this many times the
 // bytes.
 constexpr uint64_t kParentPerDeleteByte = 256;
@@ -31,7 +38,7 @@ bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef
   for (const TableState& state : states) {
     const uint64_t record_bytes = sizeof(uint64_t) + state.content->row_bytes();
     arenas[&state.content->arena()] = record_bytes;
-    live += std::min(BytesOf(state.own_layers()), state.content->digest().rows * record_bytes);
+    live += std::min(state.own_bytes(), state.content->digest().rows * record_bytes);
   }
   uint64_t in_memory = 0;
   for (const auto& [arena, record_bytes] : arenas) {
@@ -53,24 +60,47 @@ size_t LayersToMerge(std::span<const Layer> layers) {
   return kLeastMergedLayers;
 }
 
+// Of the layers that each state adds, as many of the last as may be merged. One that other chains have too
+// stays apart.
+std::vector<size_t> CountMergeable(std::span<const TableState> states) {
+  std::vector<size_t> counts;
+  for (const TableState& state : states) counts.push_back(state.chain.size() - state.parent_layers);
+  if (std::ranges::all_of(counts, [](size_t count) { return count <= kLeastMergedLayers; })) return counts;
+  const auto by_value = [](const Layer* a, const Layer* b) { return *a < *b; };
+  std::map<const Layer*, size_t, decltype(by_value)> users;
+  for (const TableState& state : states) {
+    for (size_t depth = state.parent_layers; depth < state.chain.size(); ++depth)
+      ++users[&state.chain[depth]];
+  }
+  for (size_t i = 0; i < states.size(); ++i) {
+    const Chain& chain = states[i].chain;
+    size_t own = 0;
+    while (own < counts[i] && users[&chain[chain.size() - 1 - own]] == 1) ++own;
+    counts[i] = own;
+  }
+  return counts;
+}
+
+// A chain with more such layers than this is merged.
+size_t MostLayers(std::span<const size_t> mergeable) {
+  const auto is_long = [](size_t count) { return count > kLeastMergedLayers; };
+  const size_t long_chains = std::max<size_t>(std::ranges::count_if(mergeable, is_long), 1);
+  return std::clamp(kMostLayersOfAll / long_chains, kLeastMergedLayers, kMostLayers);
+}
+
 }  // namespace
 
 Sweep::Plan Sweep::MakePlan(const HeldCopies& copies, const SweepGoal& goal) {
   const std::vector<TableState> states = FindStates(copies);
-  std::map<Layer, size_t> users;
-  for (const TableState& state : states) {
-    for (const Layer& layer : state.own_layers()) ++users[layer];
-  }
+  const std::vector<size_t> mergeable = CountMergeable(states);
+  const size_t most_layers = MostLayers(mergeable);
   Plan plan{.merges_all = true, .goal = goal};
   uint64_t merged_bytes = 0;
-  for (const TableState& state : states) {
-    // A layer that other chains have too stays apart.
-    std::span<const Layer> layers = state.own_layers();
-    const auto shared =
-        std::find_if(layers.rbegin(), layers.rend(), [&](const Layer& layer) { return users[layer] > 1; });
-    layers = layers.last(shared - layers.rbegin());
-    if (layers.size() <= kMostLayers) continue;
-    layers = layers.last(LayersToMerge(layers));
+  for (size_t i = 0; i < states.size(); ++i) {
+    if (mergeable[i] <= most_layers) continue;
+    const TableState& state = states[i];
+    const std::vector<Layer> own = state.chain.From(state.chain.size() - mergeable[i]);
+    const std::span<const Layer> layers = std::span(own).last(LayersToMerge(own));
     if (merged_bytes + BytesOf(layers) > goal.most_bytes) continue;
     merged_bytes += BytesOf(layers);
     plan.walks.push_back({state.chain, state.chain.size() - layers.size(), state.content->digest()});
@@ -87,7 +117,22 @@ Sweep::Plan Sweep::MakePlan(const HeldCopies& copies, const SweepGoal& goal) {
 }
 
 bool Sweep::IsOverdue(const HeldCopies& copies) {
-  return SeemsWasteful(FindStates(copies), SegmentsOf(copies), kLivePerOverdueByte);
+  const std::vector<TableState> states = FindStates(copies);
+  std::vector<size_t> own_layers;
+  own_layers.reserve(states.size());
+  for (const TableState& state : states) own_layers.push_back(state.chain.size() - state.parent_layers);
+  const auto is_too_long = [most = MostLayers(own_layers) * 3 / 2](size_t count) { return count > most; };
+  return std::ranges::any_of(own_layers, is_too_long) ||
+         SeemsWasteful(states, SegmentsOf(copies), kLivePerOverdueByte);
+}
+
+uint64_t Sweep::MemoryFor(const std::set<SegmentRef>& segments) {
+  uint64_t bytes = 0;
+  for (const SegmentRef& segment : segments) {
+    const uint64_t layers = std::min<uint64_t>(segment.index_bytes() / kLeastIndexBytesPerLayer, kMaxTables);
+    bytes += (segment.index_bytes() * kMemoryPerIndexByte) + (layers * kMemoryPerLayer);
+  }
+  return bytes;
 }
 
 Sweep::Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t scratch_bytes, uint64_t seed)
@@ -98,29 +143,26 @@ Sweep::Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t scratch_byte
       reader_(env),
       rows_(kChunkBytes + kMaxRowBytes) {
   for (const Plan::Walk& walk : plan_.walks) {
+    walk.chain.ForEach([&](const Layer& layer) { sources_.insert(layer.segment); });
     for (size_t depth = walk.first; depth < walk.chain.size(); ++depth) {
       Survey& survey = surveys_[walk.chain[depth]];
-      const std::span<const Layer> base = std::span(walk.chain).first(depth);
+      const Chain base = walk.chain.First(depth);
       if (survey.walks++ == 0) survey.base = base;
-      survey.has_one_base = survey.has_one_base && std::ranges::equal(base, survey.base);
+      survey.has_one_base = survey.has_one_base && base == survey.base;
     }
   }
 }
 
 std::set<uint64_t> Sweep::damaged_sources() const {
   std::set<uint64_t> segments;
-  for (const Layer& layer : wrong_chain_) segments.insert(layer.segment.number);
+  wrong_chain_.ForEach([&](const Layer& layer) { segments.insert(layer.segment.number); });
   if (const std::optional<uint64_t> segment = reader_.damaged_segment()) segments.insert(*segment);
   return segments;
 }
 
 void Sweep::KeepTo(const std::set<SegmentRef>& segments) {
   const size_t known = gone_.size();
-  for (const Plan::Walk& walk : plan_.walks) {
-    for (const Layer& layer : walk.chain) {
-      if (!segments.contains(layer.segment)) gone_.insert(layer.segment);
-    }
-  }
+  std::ranges::set_difference(sources_, segments, std::inserter(gone_, gone_.end()));
   if (gone_.size() > known) reader_.Close();
 }
 
@@ -157,7 +199,7 @@ Result<bool> Sweep::Step() {
     } else if (runs_ && at_.group == runs_->size()) {
       SHEAF_TRY(FinishSegment());
       ReplaceChains();
-    } else if (HasGone(runs_ ? (*runs_)[at_.group].layers : plan_.walks[at_.group].chain)) {
+    } else if (runs_ ? HasGone((*runs_)[at_.group].layers) : HasGone(plan_.walks[at_.group].chain)) {
       SkipGroup();
     } else {
       SHEAF_TRY(runs_ ? CopyChunk() : SurveyChunk());
@@ -190,15 +232,14 @@ Status Sweep::SurveyChunk() {
   }
   if (at_.chunk == 0 && (at_.layer == 0 || at_.layer == down)) {
     if (descends) delete_bytes_ = 0;
-    SHEAF_ASSIGN(const uint64_t ids,
-                 reader_.CountIds(std::span(walk.chain).subspan(descends ? walk.first : 0)));
+    SHEAF_ASSIGN(const uint64_t ids, reader_.CountIds(walk.chain, descends ? walk.first : 0));
     seen_.emplace(seed_, share_->MostOf(ids));
   }
   SHEAF_ASSIGN(const SegmentPart* const part, reader_.Open(walk.chain[depth]));
   if (at_.chunk == 0 && descends) surveys_.at(walk.chain[depth]).live.resize(part->ids());
   SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(part->chunks[at_.chunk]));
   descends ? FindLive(*part, depth, ids) : FindIdleDeletes(*part, depth, ids);
-  const bool turns = delete_bytes_ * kParentPerDeleteByte > BytesOf(std::span(walk.chain).first(walk.first));
+  const bool turns = delete_bytes_ * kParentPerDeleteByte > walk.chain.First(walk.first).bytes();
   if (!Advance(*part, turns ? down + walk.chain.size() : down)) return {};
   seen_.reset();
   if (share_->Next()) {
@@ -341,9 +382,9 @@ void Sweep::ReplaceChains() {
   }
   for (const Plan::Walk& walk : plan_.walks) {
     if (HasGone(walk.chain)) continue;
-    const std::span<const Layer> surveyed = std::span(walk.chain).subspan(walk.first);
+    const std::vector<Layer> surveyed = walk.chain.From(walk.first);
     if (std::ranges::none_of(surveyed, [&](const Layer& layer) { return run_of.contains(layer); })) continue;
-    Chain chain = Translate({walk.chain.begin(), walk.chain.end() - std::ssize(surveyed)});
+    Chain chain = Translate(walk.chain.First(walk.first));
     const size_t inherited = chain.size();
     for (const Layer& layer : surveyed) {
       const auto run = run_of.find(layer);
@@ -353,8 +394,10 @@ void Sweep::ReplaceChains() {
         AddLayer(run->second, chain);
       }
     }
-    const auto [removed, added] = std::ranges::mismatch(surveyed, std::span(chain).subspan(inherited));
-    (*claims_)[walk.chain] = {chain, walk.digest, {removed, surveyed.end()}, {added, std::span(chain).end()}};
+    const std::vector<Layer> replacing = chain.From(inherited);
+    const auto [removed, added] = std::ranges::mismatch(surveyed, replacing);
+    (*claims_)[walk.chain] = {chain, walk.digest, Chain(std::span(removed, surveyed.end())),
+                              Chain(std::span(added, replacing.end()))};
     Replace(walk.chain, std::move(chain));
   }
 }

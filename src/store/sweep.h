@@ -27,6 +27,8 @@ struct SweepGoal {
 // reach the disk.
 class Sweep final : public Compaction {
  public:
+  static constexpr size_t kLeastBytesPerChunk = 4096;  // As a step's work is counted.
+
   struct Plan {
     // The layers of `chain` from `first` on are surveyed.
     struct Walk {
@@ -42,8 +44,11 @@ class Sweep final : public Compaction {
   // Cheap, and reads no file.
   static Plan MakePlan(const HeldCopies& copies, const SweepGoal& goal);
 
-  // Whether so much is dead that sweeps must not give way to other work. As cheap.
+  // Whether so much is dead, or chains are so long, that sweeps must not give way to other work. As cheap.
   static bool IsOverdue(const HeldCopies& copies);
+
+  // About the most that a sweep of these takes, beside its scratch memory.
+  static uint64_t MemoryFor(const std::set<SegmentRef>& segments);
 
   // `scratch_bytes` and `seed` are as for an IdShare.
   Sweep(Env& env, uint64_t segment_number, Plan plan, uint64_t scratch_bytes, uint64_t seed);
@@ -68,7 +73,7 @@ class Sweep final : public Compaction {
     uint64_t live_bytes = 0;
     size_t walks = 0;
     // What lies below it. A copy that was set aside during a sweep returns with other layers there.
-    std::span<const Layer> base;
+    Chain base;
     bool has_one_base = true;
   };
 
@@ -89,6 +94,7 @@ class Sweep final : public Compaction {
   bool Advance(const SegmentPart& part, size_t layers);
 
   bool HasGone(std::span<const Layer> layers) const;
+  bool HasGone(const Chain& chain) const { return !gone_.empty() && HasGone(chain.From(0)); }
   void SkipGroup();
 
   Status SurveyChunk();
@@ -108,6 +114,7 @@ class Sweep final : public Compaction {
   std::optional<std::vector<Run>> runs_;  // Once the survey is complete.
   Cursor at_;
 
+  std::set<SegmentRef> sources_;  // Of the walks' chains.
   std::set<SegmentRef> gone_;
 
   LayerReader reader_;

@@ -44,10 +44,11 @@ TEST_F(SweepTest, KeepsDeletesThatOnlyACopyWhichWasSetAsideNeeds) {
 }
 
 TEST_F(SweepTest, FailsAndAsksForARewriteIfANewChainLacksItsDigest) {
-  const CopyRecord record = ReadCopyList(node_.env)->copies.back();
+  const CopyRecord record = *ReadCopyList(node_.env)->copies.back();
   for (const bool lacks_deletes : {false, true}) {
-    Chain chain = record.chains[0];
-    if (lacks_deletes) chain.erase(chain.begin() + 1);
+    std::vector<Layer> layers = record.chains[0].From(0);
+    if (lacks_deletes) layers.erase(layers.begin() + 1);
+    const Chain chain(layers);
     Sweep sweep(node_.env, 100, {.walks = {{chain, 0, record.tables[0].digest}}}, 10'000, 1);
     Result<bool> complete = false;
     while (complete.ok() && !*complete) complete = sweep.Step();
@@ -57,7 +58,7 @@ TEST_F(SweepTest, FailsAndAsksForARewriteIfANewChainLacksItsDigest) {
 }
 
 TEST_F(SweepTest, TheCheckOfAChainsEndNoticesAMissingDelete) {
-  const CopyRecord record = ReadCopyList(node_.env)->copies.front();
+  const CopyRecord record = *ReadCopyList(node_.env)->copies.front();
   const Chain& chain = record.chains[0];
   LayerReader reader(node_.env);
   ChainCheck check(reader, {{chain[0], chain[2]}, record.tables[0].digest, {chain[1], chain[2]}, {chain[2]}},

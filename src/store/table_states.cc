@@ -7,9 +7,9 @@ namespace sheaf {
 std::vector<TableState> FindStates(const HeldCopies& copies) {
   std::map<Chain, Snapshot::Handle> contents;
   for (const auto& [key, held] : copies) {
-    for (size_t i = 0; i < held.record.chains.size(); ++i) {
-      if (!held.record.chains[i].empty())
-        contents.try_emplace(held.record.chains[i], held.copy->snapshots()[i]);
+    for (size_t i = 0; i < held.record->chains.size(); ++i) {
+      if (!held.record->chains[i].empty())
+        contents.try_emplace(held.record->chains[i], held.copy->snapshots()[i]);
     }
   }
   std::vector<TableState> states;

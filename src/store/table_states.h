@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstddef>
-#include <span>
 #include <vector>
 
 #include "store/copy_list.h"
@@ -17,7 +16,8 @@ struct TableState {
   size_t parent_layers = 0;
 
   // The layers that it adds to its parent.
-  std::span<const Layer> own_layers() const { return std::span(chain).subspan(parent_layers); }
+  std::vector<Layer> own_layers() const { return chain.From(parent_layers); }
+  uint64_t own_bytes() const { return chain.bytes() - chain.First(parent_layers).bytes(); }
 };
 
 // Parents come before their children.

@@ -81,11 +81,11 @@ class TableStreamer::Pass {
 
 Result<Snapshot::Handle> TableStreamer::Load(const Chain& chain, const CopyTable& table) {
   const uint64_t rows = table.digest.rows;
-  if (BytesOf(chain) < SegmentShelf::kLargeLayerBytes || rows > kMaxRowsPerTable) return Snapshot::Handle();
+  if (chain.bytes() < SegmentShelf::kLargeLayerBytes || rows > kMaxRowsPerTable) return Snapshot::Handle();
   std::vector<SegmentShelf::OpenLayer> layers;
   uint64_t upserts = 0;
   uint64_t later_ids = 0;
-  for (const Layer& layer : chain) {
+  for (const Layer& layer : chain.From(0)) {
     SHEAF_ASSIGN(layers.emplace_back(), shelf_.Open(layer, table.row_bytes));
     for (const Chunk& chunk : layers.back().part->chunks) {
       upserts += chunk.upserts;

@@ -3,7 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "sim/test_nodes.h"
-#include "store/copy_list.h"
+#include "store/list_file.h"
 
 namespace sheaf::sim {
 namespace {
@@ -18,9 +18,9 @@ class SpoiltFilesTest : public NodeTest {
     rows.erase(0);
     version_ = Publish(ChangeKind::kReplace, rows);
     for (const auto& node : nodes_) {
-      CopyList list = *ReadCopyList(node->disk());
-      const auto chain_of = [&](const Uid& version) -> Chain& {
-        return std::ranges::find(list.copies, CopyKey{version, 0}, &CopyRecord::key)->chains[0];
+      SpeltList list = SpeltList::Of(*ReadCopyList(node->disk()));
+      const auto chain_of = [&](const Uid& version) -> std::vector<Layer>& {
+        return std::ranges::find(list.copies, CopyKey{version, 0}, &SpeltList::Record::key)->chains[0];
       };
       chain_of(version_).insert(chain_of(version_).begin(), chain_of(first).front());
       ASSERT_TRUE(WriteCheckedFile(node->disk(), kCopyListFileName, AsText(Encode(list))).ok());

@@ -14,7 +14,7 @@
 #include "sim/reader.h"
 #include "sim/restore_run.h"
 #include "sim/rival_run.h"
-#include "store/copy_list.h"
+#include "store/list_file.h"
 
 namespace sheaf::sim {
 namespace {

@@ -11,6 +11,7 @@
 
 #include "base/random.h"
 #include "base/status.h"
+#include "store/list_file.h"
 #include "store/memory_env.h"
 #include "store/store.h"
 
@@ -66,9 +67,9 @@ inline RecordBatch Batch(const std::string& table, const Change& change) {
 }
 
 inline WriterTally Tally(const std::string& writer, std::span<const RecordBatch> batches) {
-  WriterTally tally{writer};
-  for (const RecordBatch& batch : batches) tally.tables.emplace_back(TableTally{batch.table}).Add(batch);
-  return tally;
+  std::vector<TableTally> tables;
+  for (const RecordBatch& batch : batches) tables.emplace_back(TableTally{batch.table}).Add(batch);
+  return {writer, PackedTallies(tables)};
 }
 
 inline Model Apply(Model model, const Changes& changes) {
@@ -134,6 +135,15 @@ inline testing::AssertionResult Matches(const CopyHandle& copy, const Model& mod
   if (statuses != expected_statuses) return testing::AssertionFailure() << "a status differs";
   if (rows != expected_rows) return testing::AssertionFailure() << "a row differs";
   return testing::AssertionSuccess();
+}
+
+// Rewrites one record of a folder's list, in format 1.
+template <class Edit>
+Status EditRecord(Env& env, const CopyKey& key, Edit edit) {
+  SHEAF_ASSIGN(const CopyList list, ReadCopyList(env));
+  SpeltList spelt = SpeltList::Of(list);
+  edit(*std::ranges::find(spelt.copies, key, &SpeltList::Record::key));
+  return WriteCheckedFile(env, kCopyListFileName, AsText(Encode(spelt)));
 }
 
 // A store, with the model of each version that it should hold.
