@@ -26,9 +26,11 @@ class Registry {
     return family.members[std::string(name)];
   }
 
-  void Replace(std::string_view name, std::string_view help, const std::map<std::string, double>& values) {
+  template <class Value>
+  void Replace(std::string_view name, std::string_view help, const std::map<std::string, Value>& values,
+               void (Metric::*set)(Value)) {
     Family next{.help = std::string(help)};
-    for (const auto& [labels, value] : values) next.members[Cat(name, labels)].Set(value);
+    for (const auto& [labels, value] : values) (next.members[Cat(name, labels)].*set)(value);
     const std::lock_guard lock(mutex_);
     std::swap(families_[std::string(name)], next);
   }
@@ -103,9 +105,20 @@ std::string Label(std::string_view name, std::string_view value) {
   return text + "\"}";
 }
 
+std::string TableLabels(std::string_view model, std::string_view table) {
+  std::string labels = Label("model", model);
+  labels.back() = ',';
+  return labels + Label("table", table).substr(1);
+}
+
 void ReplaceGauges(std::string_view name, std::string_view help,
                    const std::map<std::string, double>& values) {
-  Registry<Gauge>::Instance().Replace(name, help, values);
+  Registry<Gauge>::Instance().Replace(name, help, values, &Gauge::Set);
+}
+
+void ReplaceCounters(std::string_view name, std::string_view help,
+                     const std::map<std::string, uint64_t>& values) {
+  Registry<Counter>::Instance().Replace(name, help, values, &Counter::Add);
 }
 
 std::string RenderMetrics() {

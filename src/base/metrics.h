@@ -65,10 +65,15 @@ Histogram& GetHistogram(std::string_view name, std::string_view help);
 
 // {name="value"}, for any value. Bytes that are not UTF-8 become U+FFFD, or a whole scrape would fail.
 std::string Label(std::string_view name, std::string_view value);
+// The same for a model's table.
+std::string TableLabels(std::string_view model, std::string_view table);
 
 // For gauges that come and go, by Label(). They take the place of all earlier ones of that name, which must
 // not be given to GetGauge().
 void ReplaceGauges(std::string_view name, std::string_view help, const std::map<std::string, double>& values);
+// The same for counters, which their owner counts.
+void ReplaceCounters(std::string_view name, std::string_view help,
+                     const std::map<std::string, uint64_t>& values);
 
 // All metrics, in Prometheus's text format.
 std::string RenderMetrics();

@@ -21,8 +21,7 @@ void ExportTables(const ClusterStatus& status) {
     missing[Label("model", model)] = status.replicas - std::min(status.replicas, version.fewest_copies);
     for (size_t i = 0; i < version.tables.size(); ++i) {
       const TableEntry& table = version.manifest.tables[i];
-      const std::string label =
-          Label("table", model == kDefaultModelName ? table.name : Cat(model, '/', table.name));
+      const std::string label = TableLabels(model, table.name);
       rows[label] = static_cast<double>(table.rows);
       bytes[label] = static_cast<double>(table.rows * table.shape.row_bytes());
       changed_in[label] = static_cast<double>(version.tables[i].changed_in);

@@ -196,6 +196,7 @@ void NodeAgent::Tell(uint64_t newest, uint64_t overdue) {
 }
 
 void NodeAgent::KeepDeclaring() {
+  read_path_.sampler().Export(catalogs_.known());
   Declare();
   context_.host.After(kDeclareInterval, [this] { KeepDeclaring(); });
 }

@@ -40,6 +40,7 @@ class ReadPath {
   std::vector<CopyKey> TakeDamaged();
 
   MissCheck& misses() { return misses_; }
+  TableSampler& sampler() { return sampler_; }
   ModelIndex& models() { return models_; }
   const ModelIndex& models() const { return models_; }
 
