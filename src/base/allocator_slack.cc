@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
+
 namespace sheaf {
 
 void BoundAllocatorSlack(uint64_t limit_bytes) {
@@ -14,6 +16,11 @@ void BoundAllocatorSlack(uint64_t limit_bytes) {
   const auto bytes = static_cast<int>(std::clamp(limit_bytes / 8 / kHeaps, kLeastBytes, kMostBytes));
   mallopt(M_TRIM_THRESHOLD, bytes);  // NOLINT(concurrency-mt-unsafe): it takes the allocator's lock
   mallopt(M_MMAP_THRESHOLD, bytes);  // NOLINT(concurrency-mt-unsafe)
+}
+
+void GiveBackFreeMemory() {
+  Bytes::EmptyPool();
+  malloc_trim(0);
 }
 
 }  // namespace sheaf

@@ -11,4 +11,8 @@ namespace sheaf {
 // It holds for the whole process, so it is for servers, and never for a library's host.
 void BoundAllocatorSlack(uint64_t limit_bytes);
 
+// Gives the system back the buffers that Bytes::EmptyPool frees, and all else that the heaps have free. It
+// locks each thread's heap in turn, so it is for rare moments, and not for a thread of low priority.
+void GiveBackFreeMemory();
+
 }  // namespace sheaf

@@ -1,12 +1,10 @@
 #include "base/memory_ledger.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include <mutex>
 
 #include "base/allocator_slack.h"
-#include "base/bytes.h"
 #include "base/clock.h"
 #include "base/out_of_memory.h"
 #include "base/status.h"
@@ -69,8 +67,7 @@ Status CheckRoomBelow(size_t (*usable)(), size_t bytes, size_t spare_bytes) {
   if (is_server && ServerLimits().used_bytes > 0) {
     if ((asked_since_reading += bytes) > kAskedPerReading.bytes()) Measure();
     if (needed > RoomBelow(usable()) && needed + counted <= usable() && IsTimeToTrim()) {
-      Bytes::EmptyPool();
-      malloc_trim(0);
+      GiveBackFreeMemory();
       Measure();
     }
   }

@@ -4,6 +4,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "base/allocator_slack.h"
 #include "base/log.h"
 #include "base/one_shot.h"
 #include "client/blocking_lookup.h"
@@ -243,6 +244,7 @@ class OrderedClient final : public Client, public ClusterReader {
       delete engine;
       delete gate;
       delete calls;
+      GiveBackFreeMemory();  // One large lookup can leave hundreds of megabytes.
     };
     if (engine_ == nullptr || !(engine_->OwnsThisThread() || calls_->HasOneOnThisThread())) {
       end();
