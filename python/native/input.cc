@@ -150,8 +150,8 @@ void Watch(Input& self, const Path& file) {
   std::ignore = RunWithoutGil([&] { return self.watch.AddFile(file); });
 }
 
-void WatchMapped(Input& self, const Path& file, const Path& name) {
-  std::ignore = RunWithoutGil([&] { return self.watch.AddMappedFile(file, name); });
+Path WatchMapped(Input& self, const Path& file, const Path& name) {
+  return *RunWithoutGil([&] { return self.watch.AddMappedFile(file, name); });
 }
 
 void CheckFiles(const Input& self, bool quickly) {

@@ -4,7 +4,6 @@ import contextlib
 import mmap
 import os
 import stat
-import weakref
 from pathlib import Path
 from typing import Any
 
@@ -30,15 +29,17 @@ class MappedFile:
     def __init__(self, mapped: Any, opened: _native.Input) -> None:
         self._name = Path(mapped.filename)
         self._file = self._name
+        self._opened = opened  # It keeps the one descriptor that a map costs.
         if (own := _open_file_of(mapped)) is not None:
-            weakref.finalize(self, os.close, own).atexit = False  # type: ignore[misc]
-            self._file = Path(f"/proc/self/fd/{own}")
+            try:
+                self._file = opened.watch_mapped(Path(f"/proc/self/fd/{own}"), self._name)
+            finally:
+                os.close(own)
+        elif self._file.is_file():
+            opened.watch_mapped(self._file, self._name)
         first_mapped_byte = mapped.offset - mapped.offset % mmap.ALLOCATIONGRANULARITY
         self._address_of_start = np.frombuffer(mapped._mmap, np.uint8).ctypes.data - first_mapped_byte
-        self._is_sparse = False
-        if self._file.is_file():
-            opened.watch_mapped(self._file, self._name)
-            self._is_sparse = _native.has_hole(self._file, 0, self._file.stat().st_size)
+        self._is_sparse = self._file.is_file() and _native.has_hole(self._file, 0, self._file.stat().st_size)
 
     def check_written(self, view: NDArray[Any]) -> None:
         """From the first of its bytes in the file to the last."""

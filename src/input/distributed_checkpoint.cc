@@ -167,6 +167,11 @@ Result<std::vector<ArrayFile>> ReadDistributedCheckpoint(std::span<const fs::pat
   }
   if (metadata == nullptr && data.empty()) return std::vector<ArrayFile>();
   if (metadata == nullptr) {
+    if (const fs::path own = files[0].parent_path() / Cat("__0", kMetadata); InputExists(own)) {
+      return Invalid(own,
+                     " describes only one rank's part, as in a save with use_collectives=False: "
+                     "save the tables without that option");
+    }
     return Invalid(
         files[0].parent_path() / data.begin()->first,
         " can be placed only by the hidden file .metadata, which is written last: give the whole folder "

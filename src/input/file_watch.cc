@@ -14,6 +14,8 @@ namespace fs = std::filesystem;
 
 namespace {
 
+constexpr std::string_view kHowToPublishMap = ". To publish the map as it is, pass np.asarray() of it";
+
 fs::path PlaceOf(const fs::path& descriptor) {
   std::error_code ignored;
   return fs::read_symlink(descriptor, ignored);
@@ -32,16 +34,25 @@ Status FileWatch::AddFile(const fs::path& path, const FileStamp& stamp) {
   return file->second == stamp ? Status() : ChangedWhileRead(path);
 }
 
-Status FileWatch::AddMappedFile(const fs::path& path, const fs::path& name) {
+Result<fs::path> FileWatch::AddMappedFile(const fs::path& path, const fs::path& name) {
   const auto descriptor = std::make_shared<Fd>(open(path.c_str(), O_PATH | O_CLOEXEC));
-  if (!descriptor->valid()) return ErrnoError(Cat("cannot read ", name));
+  const auto failed = [&](const Status& status) {
+    return Error(status.code(), status.message(), kHowToPublishMap);
+  };
+  if (!descriptor->valid()) return failed(ErrnoError(Cat("cannot watch ", name)));
   const fs::path own = Cat("/proc/self/fd/", descriptor->get());
   const fs::path place = PlaceOf(own);
-  if (place.empty()) return AddFile(path);  // There is no /proc.
+  if (place.empty()) {  // There is no /proc.
+    SHEAF_TRY(AddFile(path));
+    return path;
+  }
   mapped_[own] = {descriptor, name, place};
-  SHEAF_ASSIGN(const auto opened, OpenInputFile(own));
-  files_.emplace(own, opened->stamp());
-  return events_->Watch(own, opened->stamp(), /*may_move=*/true);
+  const auto opened = OpenInputFile(own);
+  const Status watched =
+      opened.ok() ? events_->Watch(own, (*opened)->stamp(), /*may_move=*/true) : opened.status();
+  if (!watched.ok()) return failed(watched.Within(name.string()));
+  files_.emplace(own, (*opened)->stamp());
+  return own;
 }
 
 void FileWatch::AddFolder(const fs::path& path, std::vector<fs::path> entries) {
@@ -75,7 +86,7 @@ Status FileWatch::Check(WriterSearch writers) const {
     Status checked = CheckFile(path, stamp, writers);
     if (checked.ok()) continue;
     if (!mapped_.contains(path)) return checked;
-    return Error(checked.code(), checked.message(), ". To publish the map as it is, pass np.asarray() of it");
+    return Error(checked.code(), checked.message(), kHowToPublishMap);
   }
   return {};
 }

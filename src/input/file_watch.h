@@ -22,8 +22,9 @@ class FileWatch {
   // The same for a file that was found to be in this state.
   Status AddFile(const std::filesystem::path& path, const FileStamp& stamp);
   // The same for the file that `path` leads to now, which is read through a map, and so may be renamed,
-  // replaced or removed. Messages call it `name`.
-  Status AddMappedFile(const std::filesystem::path& path, const std::filesystem::path& name);
+  // replaced or removed. Messages call it `name`. Returns a path that leads to it while the watch lives.
+  Result<std::filesystem::path> AddMappedFile(const std::filesystem::path& path,
+                                              const std::filesystem::path& name);
   // The folder must go on having these `entries`, apart from what cannot be data. ListFolder calls it.
   void AddFolder(const std::filesystem::path& path, std::vector<std::filesystem::path> entries);
   // For a file that no checksum vouches for: every block of it must have been written.

@@ -1,14 +1,18 @@
 #include "input/pickle.h"
 
 #include <algorithm>
-#include <unordered_map>
+#include <map>
 
 namespace sheaf {
 namespace {
 
 using Kind = Pickled::Kind;
 
-constexpr size_t kMaxValues = size_t{16} << 20;  // References to them count too.
+// A distributed checkpoint's metadata has a value for about eight of its bytes. Each takes over 100 here.
+constexpr size_t kMaxValues = Pickle::kMaxBytes / 8;
+constexpr size_t kReferencesPerValue = sizeof(Pickled) / sizeof(void*);
+// Sizes and offsets repeat in each rank's entries. Only so many are shared, lest the map outgrow the values.
+constexpr size_t kMostSharedInts = size_t{1} << 16;
 
 // As Python's pickletools names them.
 enum Opcode : uint8_t {
@@ -76,8 +80,11 @@ class Parser {
 
   Result<const Pickled*> Run() {
     while (!malformed_) {
-      if (values_.size() + stack_.size() + marks_.size() + memo_.size() > kMaxValues)
-        return Error(Code::kTooLarge, "its pickle holds too many values; save long lists as tensors");
+      if (values_.size() + ((stack_.size() + marks_.size() + memo_.size()) / kReferencesPerValue) >
+          kMaxValues) {
+        return Error(Code::kTooLarge, "its pickle holds too many values, over ", kMaxValues,
+                     "; save long lists as tensors, and the tables apart from the rest");
+      }
       const auto opcode = static_cast<uint8_t>(Number(1));
       if (opcode == kStop && stack_.size() == 1) return stack_[0];
       if (!PushPlain(opcode) && !Combine(opcode) && !Keep(opcode)) break;
@@ -121,6 +128,7 @@ class Parser {
       case kByteArray8:
         return PushSized(Kind::kBytes, 8);
       case kEmptyTuple:
+        return PushShared(empty_tuple_, {.kind = Kind::kList});
       case kEmptyList:
       case kEmptySet:
         return Push({.kind = Kind::kList});
@@ -189,21 +197,22 @@ class Parser {
         PopToMark();
         break;
       case kMemoize:
-        memo_.emplace(memo_.size(), Top());
+        memo_.push_back(Top());
         break;
       case kBinPut:
       case kLongBinPut: {
-        // Python numbers them in order, so they cannot crowd the map.
+        // Python numbers them in order, so they cannot leave long gaps.
         const uint64_t number = Number(opcode == kBinPut ? 1 : 4);
         if (number > memo_.size() + 1) return false;
+        if (number >= memo_.size()) memo_.resize(number + 1);
         memo_[number] = Top();
         break;
       }
       case kBinGet:
       case kLongBinGet: {
-        const auto found = memo_.find(Number(opcode == kBinGet ? 1 : 4));
-        if (found == memo_.end()) return false;
-        stack_.push_back(found->second);
+        const uint64_t number = Number(opcode == kBinGet ? 1 : 4);
+        if (number >= memo_.size() || memo_[number] == nullptr) return false;
+        stack_.push_back(memo_[number]);
         break;
       }
       default:
@@ -235,7 +244,16 @@ class Parser {
     stack_.push_back(&values_.emplace_back(std::move(value)));
     return true;
   }
-  bool PushInt(int64_t value) { return Push({.kind = Kind::kInt, .integer = value}); }
+  // For what no sound pickle changes afterwards.
+  bool PushShared(Pickled*& shared, Pickled value) {
+    if (shared == nullptr) shared = &values_.emplace_back(std::move(value));
+    stack_.push_back(shared);
+    return true;
+  }
+  bool PushInt(int64_t value) {
+    if (ints_.size() == kMostSharedInts) ints_.clear();
+    return PushShared(ints_[value], {.kind = Kind::kInt, .integer = value});
+  }
   bool PushSized(Kind kind, size_t length_bytes) {
     return Push({.kind = kind, .text = Take(Number(length_bytes))});
   }
@@ -303,7 +321,9 @@ class Parser {
   std::deque<Pickled>& values_;
   std::vector<Pickled*> stack_;
   std::vector<size_t> marks_;
-  std::unordered_map<uint64_t, Pickled*> memo_;
+  std::deque<Pickled*> memo_;
+  std::map<int64_t, Pickled*> ints_;
+  Pickled* empty_tuple_ = nullptr;
   bool malformed_ = false;
 };
 

@@ -136,7 +136,8 @@ Result<std::optional<TableShape>> RowwiseShape(const ArrayFile& vectors,
 Status CheckHasNoOtherScales(const InputTable& table, std::span<const InputTable> all) {
   if (!IsRowwise(table.shape.type)) return {};
   for (const InputTable& other : all) {
-    if (&other == &table || other.rows != table.rows) continue;
+    // Rows that have their own scales are nobody else's.
+    if (IsRowwise(other.shape.type) || other.rows != table.rows) continue;
     if (!other.name.starts_with(table.name + ".") && !SpeaksOfScales(WordsOf(other.name))) continue;
     return Error(Code::kInvalidArgument, other.origin, " may hold the scales of table '", table.name,
                  "', though rows of ", ElementTypeName(table.shape.type),

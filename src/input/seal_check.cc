@@ -180,11 +180,20 @@ Result<Seals> CheckSealedNames(const std::vector<fs::path>& files, const std::ve
   return NameChecker(found, skip).Run(files, folders);
 }
 
-bool HasSeal(const fs::path& folder, const std::set<std::string>& skip) {
-  if (NamesRecord(skip, std::string(kSumsFile)) || NamesRecord(skip, NameToSkipRest(kSumsFile))) return false;
+SealFinder::SealFinder(const std::set<std::string>& skip)
+    : is_skipped_(NamesRecord(skip, std::string(kSumsFile)) || NamesRecord(skip, NameToSkipRest(kSumsFile))) {
+}
+
+bool SealFinder::HasSeal(const fs::path& folder) {
+  if (is_skipped_) return false;
   for (fs::path above : std::set{NormalPath(folder), RealPath(folder)}) {
     for (bool goes_on = true; goes_on; above = above.parent_path()) {
-      if (const Result<SumsFile> list = ReadSumsFile(above); list.ok() && list->is_seal) return true;
+      const auto [known, is_new] = has_own_seal_.try_emplace(above);
+      if (is_new) {
+        const Result<SumsFile> list = ReadSumsFile(above);
+        known->second = list.ok() && list->is_seal;
+      }
+      if (known->second) return true;
       goes_on = !IsInS3(folder) && above.has_relative_path();
     }
   }

@@ -41,9 +41,19 @@ Result<Seals> CheckSealedNames(const std::vector<std::filesystem::path>& files,
                                const std::set<std::filesystem::path>& found,
                                const std::set<std::string>& skip);
 
-// Whether the folder has a seal, or on a disk lies under one, none of whose checks is skipped. Only that
-// shows that a save has ended: any other list may be one that each rank adds to.
-bool HasSeal(const std::filesystem::path& folder, const std::set<std::string>& skip);
+// It reads each folder's list once, however many tables lie under that.
+class SealFinder {
+ public:
+  explicit SealFinder(const std::set<std::string>& skip);
+
+  // Whether the folder has a seal, or on a disk lies under one, none of whose checks is skipped. Only that
+  // shows that a save has ended: any other list may be one that each rank adds to.
+  bool HasSeal(const std::filesystem::path& folder);
+
+ private:
+  bool is_skipped_;
+  std::map<std::filesystem::path, bool> has_own_seal_;
+};
 
 // Fails if `file`, which the list or checksum `record` names, is gone, and could have changed what is
 // published.

@@ -37,7 +37,7 @@ class PartFinder {
     for (const fs::path& subfolder : listing.folders) SHEAF_TRY(AddPartFolder(subfolder));
     if (parts_.empty()) return NoData(folder_, listing);
 
-    marked_finished = marked_finished || listing.marked_finished || HasSeal(folder_, bystanders_.patterns());
+    marked_finished = marked_finished || listing.marked_finished;
     if (counts_differ_) series_["/*"] = counted_in_folders_;
     for (const auto& [name, numbers] : series_) {
       SHEAF_TRY(CheckAllPartsPresent(folder_, std::vector(numbers.begin(), numbers.end()), marked_finished));

@@ -14,7 +14,7 @@ namespace sheaf {
 // The parts of the table that will be served as `name`, in the order of their numbers, with none missing.
 // Everything else in the folder must be on the list of what cannot be data, or skipped. `dim` is needed only
 // for HugeCTR's files, which have no header; 0 if it is not known. `marked_finished` says that a folder above
-// has a file _SUCCESS.
+// has a file _SUCCESS, or that a seal covers this one.
 Result<std::vector<PartFiles>> FindParts(const std::filesystem::path& folder, const std::string& name,
                                          uint32_t dim, bool marked_finished, FileWatch& watch,
                                          Bystanders& bystanders);

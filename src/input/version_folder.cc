@@ -91,7 +91,7 @@ class TableFinder {
     SHEAF_ASSIGN(is_folder_, StorageOf(path_).IsFolder(path_));
     if (is_folder_) {
       SHEAF_ASSIGN(listing_, ListFolder(path_, watch_));
-      listing_.marked_finished = listing_.marked_finished || HasSeal(path_, options_.skip);
+      listing_.marked_finished = listing_.marked_finished || seals_.HasSeal(path_);
       return {};
     }
     listing_.files = {path_};
@@ -174,8 +174,8 @@ class TableFinder {
   }
 
   Result<std::vector<PartFiles>> PartsIn(const fs::path& folder, const std::string& name) {
-    return FindParts(folder, name, options_.dims.For(name).value_or(0), listing_.marked_finished, watch_,
-                     bystanders_);
+    return FindParts(folder, name, options_.dims.For(name).value_or(0),
+                     listing_.marked_finished || seals_.HasSeal(folder), watch_, bystanders_);
   }
 
   Status CheckNoneLoose(bool alone) const {
@@ -259,6 +259,7 @@ class TableFinder {
   FileWatch& watch_;
   Bystanders& bystanders_;
   bool is_folder_ = false;
+  SealFinder seals_{options_.skip};
   Listing listing_;
   std::map<std::string, std::set<std::string>> names_;  // By source; empty if every table is chosen.
   PartsByTable tables_;

@@ -7,11 +7,15 @@
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "client/describe.h"
+#include "config/cluster_config.h"
 #include "input/conflict.h"
+#include "protocol/control_client.h"
 #include "writer/fetch_rows.h"
 
 namespace sheaf {
 namespace {
+
+constexpr Duration kLeaderPatience = 10s;
 
 // Files may repeat a row, so their row count alone could hide as many served rows that they lack.
 Result<uint64_t> CountDistinctIds(const InputTable& table, uint64_t ids_per_pass) {
@@ -38,8 +42,9 @@ Result<uint64_t> CountDistinctIds(const InputTable& table, uint64_t ids_per_pass
 class TableChecker {
  public:
   TableChecker(Reader& snapshot, const InputTable& files, const TableInfo& served,
-               const VerifyOptions& options, Progress& progress)
-      : snapshot_(snapshot),
+               const VerifyOptions& options, const FindSuccessor& successor, Progress& progress)
+      : snapshot_(&snapshot),
+        successor_(successor),
         files_(files),
         served_(served),
         options_(options),
@@ -72,7 +77,7 @@ class TableChecker {
     const size_t step = MostRowsToFetch(served_.shape);
     for (size_t first = 0; first < ids.size(); first += step) {
       const std::span<const uint64_t> some = ids.subspan(first, std::min(step, ids.size() - first));
-      SHEAF_TRY(FetchRows(snapshot_, served_.name, served_.shape, some, options_.interrupted, fetched_));
+      SHEAF_TRY(Fetch(some));
       for (size_t i = 0; i < some.size(); ++i) {
         const bool found = fetched_.statuses[i] == RowStatus::kFound;
         if (expected == nullptr) {
@@ -91,6 +96,15 @@ class TableChecker {
     return {};
   }
 
+  Status Fetch(std::span<const uint64_t> ids) {
+    for (;;) {
+      Status status = FetchRows(*snapshot_, served_.name, served_.shape, ids, options_.interrupted, fetched_);
+      if (status.code() != Code::kVersionUnavailable || !successor_) return status;
+      snapshot_ = successor_(served_.name, *snapshot_);
+      if (snapshot_ == nullptr) return status;
+    }
+  }
+
   void Note(uint64_t& count, uint64_t id, std::string_view what, std::string_view source) {
     ++count;
     if (verdict_.problems.size() < TableVerdict::kMaxExamples) {
@@ -98,7 +112,8 @@ class TableChecker {
     }
   }
 
-  Reader& snapshot_;
+  Reader* snapshot_;
+  const FindSuccessor& successor_;
   const InputTable& files_;
   const TableInfo& served_;
   const VerifyOptions& options_;
@@ -107,10 +122,48 @@ class TableChecker {
   FetchedRows fetched_;
 };
 
+// The leader says in which version each table last changed.
+class Successors {
+ public:
+  Successors(Client& client, const VerifyTarget& target, uint64_t version, const VerifyOptions& options)
+      : client_(client), target_(target), version_(version), options_(options) {}
+
+  Reader* Find(const std::string& table, const Reader& retired) {
+    if ((snapshot_ == nullptr || snapshot_.get() == &retired) && !MoveOn().ok()) return nullptr;
+    const std::optional<uint32_t> position = newest_.manifest.FindTable(table);
+    return position && newest_.tables[*position].changed_in <= version_ ? snapshot_.get() : nullptr;
+  }
+
+ private:
+  Status MoveOn() {
+    SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(target_.cluster, target_.model));
+    SHEAF_ASSIGN(const auto control, ControlClient::Connect(config, {.patience = kLeaderPatience,
+                                                                     .interrupted = options_.interrupted}));
+    SHEAF_ASSIGN(ClusterStatus status, control->GetStatus());
+    for (VersionStatus& version : status.versions) {
+      if (!version.current || version.manifest.model != target_.model ||
+          version.manifest.number <= std::max(version_, newest_.manifest.number)) {
+        continue;
+      }
+      newest_ = std::move(version);
+      snapshot_ = client_.Snapshot(newest_.manifest.number);
+      return {};
+    }
+    return Error(Code::kNotFound, "there is no later version");
+  }
+
+  Client& client_;
+  const VerifyTarget& target_;
+  uint64_t version_;
+  const VerifyOptions& options_;
+  VersionStatus newest_;
+  std::unique_ptr<Reader> snapshot_;
+};
+
 }  // namespace
 
 Result<std::vector<TableVerdict>> VerifyTables(Reader& snapshot, const Input& input,
-                                               const VerifyOptions& options) {
+                                               const VerifyOptions& options, const FindSuccessor& successor) {
   SHEAF_TRY(CheckInput(input));
   for (std::string& notice : NoticesAbout(input)) {
     if (options.on_progress)
@@ -129,7 +182,8 @@ Result<std::vector<TableVerdict>> VerifyTables(Reader& snapshot, const Input& in
       verdict.problems.push_back(
           Cat("it is served as ", ShapeText(served->shape), ", and the files have ", ShapeText(files.shape)));
     } else {
-      SHEAF_ASSIGN(verdict, TableChecker(snapshot, files, *served, options, progress).Check(input.delta));
+      SHEAF_ASSIGN(verdict,
+                   TableChecker(snapshot, files, *served, options, successor, progress).Check(input.delta));
     }
     verdicts.push_back(std::move(verdict));
   }
@@ -159,7 +213,10 @@ Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
   Verification result{.version = chosen.version, .in_doubt = chosen.in_doubt};
   if (chosen.in_doubt && options.on_progress)
     options.on_progress({.stage = Progress::Stage::kNotice, .notice = DoubtNotice(chosen.version)});
-  SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, options));
+  // A version that is named may be a held one, which later ones do not descend from.
+  Successors successors(*client, target, result.version, options);
+  const FindSuccessor successor = named ? FindSuccessor() : std::bind_front(&Successors::Find, &successors);
+  SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, options, successor));
   return result;
 }
 

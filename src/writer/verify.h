@@ -35,9 +35,14 @@ struct VerifyOptions {
   std::function<bool()> interrupted;
 };
 
+// For when the version that is being read has retired. Gives a snapshot that has the same rows of the table,
+// and is later than `retired`, or null. It is valid until the next call.
+using FindSuccessor = std::function<Reader*(const std::string& table, const Reader& retired)>;
+
 // `snapshot` must read one fixed version. A difference is a verdict; a failure means that nothing is known.
 Result<std::vector<TableVerdict>> VerifyTables(Reader& snapshot, const Input& input,
-                                               const VerifyOptions& options);
+                                               const VerifyOptions& options,
+                                               const FindSuccessor& successor = {});
 
 struct VerifyTarget {
   std::string cluster;
@@ -56,7 +61,8 @@ struct Verification {
   Status Verdict() const;
 };
 
-// Connects, and runs VerifyTables on one version.
+// Connects, and runs VerifyTables on one version. If that was the newest and retires, tables that have not
+// changed since are read from a later one.
 Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
                                  const VerifyOptions& options);
 
