@@ -37,6 +37,11 @@ const CatalogStamp& Allegiance(const Heartbeat& heartbeat) {
   return Supersedes(witnessed, heartbeat.known) ? witnessed : heartbeat.known;
 }
 
+// If so, the node's disk is merely behind, and says nothing against the catalog by being somewhere else.
+bool LedStraightTo(const Heartbeat& heartbeat, const Catalog& catalog) {
+  return catalog.lineage.IsUnbrokenSince(catalog.stamp, Allegiance(heartbeat));
+}
+
 Ballot HighestBallot(const Heartbeat& heartbeat) {
   return std::max(
       {heartbeat.witness.taken.promised, heartbeat.known.ballot(), Ballot{heartbeat.known.noted.epoch, 0}});
@@ -201,7 +206,7 @@ bool Proof::IsOfCopy(const Catalog& offered) const {
     const auto member = offered.members.find(witness.name);
     if (member == offered.members.end() || !IsLiveWitness(term_, offered, witness)) return false;
     const Heartbeat& report = *term_.fleet.LiveReport(witness.name);
-    return !IsAhead(report.witness.synced.stored) &&
+    return !IsAhead(report.witness.synced.stored) && !LedStraightTo(report, offered) &&
            report.node.info.address != member->second.node.info.address;
   };
   const auto has_stayed = [&](const WitnessId& witness) {
@@ -224,7 +229,7 @@ bool Proof::Disputes(const WitnessId& witness) const {
   const Heartbeat& report = *term_.fleet.LiveReport(witness.name);
   const auto listed = newest_->members.find(witness.name);
   return report.is_listed_here && listed != newest_->members.end() &&
-         listed->second.node.info.address != report.node.info.address &&
+         listed->second.node.info.address != report.node.info.address && !LedStraightTo(report, *newest_) &&
          std::max(report.known.ballot(), report.witness.synced.stored.ballot()) < newest_->stamp.ballot();
 }
 
@@ -640,6 +645,7 @@ void Proof::SeekProof() {
 }
 
 void Proof::GoOnAfterColdStart(Catalog& catalog) {
+  catalog.lineage.unbroken_leaders = 0;
   RegisterNodes(term_, catalog);  // A copy must not pass its witnesses off as the originals.
   if (MayHaveBeenRestored()) {
     SkipPastRestoredClocks(term_, catalog);

@@ -47,6 +47,7 @@ void AbortRestoredDrafts(Term& term, Catalog& catalog) {
 }
 
 void BranchOff(Catalog& catalog, const CatalogStamp& parent, Ballot ballot, uint64_t next_number) {
+  catalog.lineage.unbroken_leaders = 0;
   catalog.lineage.branches.push_back(
       {parent, ballot, catalog.next_serial, catalog.next_serial + kSkippedAtLoss});
   catalog.next_serial += kSkippedAtLoss;

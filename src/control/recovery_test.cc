@@ -284,41 +284,57 @@ TEST_F(Recovery, AClonesWitnessThatReportsFirstDisplacesNothingWhileEtcdIsLost) 
 }
 
 // Whether the witness that stayed reports first.
-class OldMachines : public Recovery, public testing::WithParamInterface<bool> {};
+class OldMachines : public Recovery, public testing::WithParamInterface<bool> {
+ protected:
+  // Two witnesses' disks are copied to new machines, which publish version 2 with the third. Then etcd is
+  // lost, and the two first machines start beside the third.
+  void CopyTwoAndComeBack(bool one_at_a_time) {
+    ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+    Run(5s);
+    const std::map<std::string, FakeNode> old = nodes;
+    const std::vector<std::string> moved = {"s0r0", "s0r1"};
+    for (const std::string& name : moved) {
+      nodes[name].description.info.address = name + ":2";
+      Restart(name);
+      if (one_at_a_time) Run(10s);
+    }
+    Elect();
+    Run(10s);
+    ASSERT_TRUE(Publish(Replace("two")).ok());
+    later_ = GetStatus().version;
+    LeaveOnly("none");
+    EraseEtcd();
+
+    for (const bool is_turn_of_old : {!GetParam(), GetParam()}) {
+      for (const std::string& name : is_turn_of_old ? moved : std::vector<std::string>{"s0r2"}) {
+        if (is_turn_of_old) nodes[name] = old.at(name);
+        Restart(name);
+      }
+      Run(5s);
+    }
+    EXPECT_EQ(nodes["s0r2"].known.stamp.published, later_);
+  }
+
+  uint64_t later_ = 0;
+};
 
 INSTANTIATE_TEST_SUITE_P(Order, OldMachines, testing::Bool());
 
-// Open: journal/bugs/old-machines-outvote-witness-that-stayed.md.
-TEST_P(OldMachines, KnownGapDoNotOutvoteAWitnessThatStayedWhileEtcdIsLost) {
-  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  Run(5s);
-  const std::map<std::string, FakeNode> old = nodes;
-  const std::vector<std::string> moved = {"s0r0", "s0r1"};
-  for (const std::string& name : moved) {
-    nodes[name].description.info.address = name + ":2";
-    Restart(name);
-    Run(10s);
-  }
-  Elect();
-  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
-  LeaveOnly("none");
-  EraseEtcd();
-
-  for (const bool is_turn_of_old : {!GetParam(), GetParam()}) {
-    for (const std::string& name : is_turn_of_old ? moved : std::vector<std::string>{"s0r2"}) {
-      if (is_turn_of_old) nodes[name] = old.at(name);
-      Restart(name);
-    }
-    Run(5s);
-  }
-  EXPECT_EQ(nodes["s0r2"].known.stamp.published, 2);
-  EXPECT_THAT(GetStatus().recovery.other_histories,
-              ElementsAre(Field(&OtherHistory::nodes, ElementsAre("s0r2"))));
-  const bool is_current = GetStatus().version == 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current), "is_current");
+TEST_P(OldMachines, DoNotOutvoteAWitnessThatStayedWhileEtcdIsLost) {
+  CopyTwoAndComeBack(/*one_at_a_time=*/true);
+  EXPECT_EQ(GetStatus().version, later_);
+  EXPECT_THAT(GetStatus().recovery.other_histories, testing::IsEmpty());
 }
 
-// Open, since the spare looks like one that followed a clone: journal/histories-that-look-alike.md.
+// That is also how a rehearsal begins, which one live witness has joined by mistake.
+TEST_P(OldMachines, KeepTheirRowsIfTheCopiesBeganWithAColdStart) {
+  CopyTwoAndComeBack(/*one_at_a_time=*/false);
+  EXPECT_EQ(GetStatus().version, 1);
+  EXPECT_THAT(GetStatus().recovery.other_histories,
+              ElementsAre(Field(&OtherHistory::nodes, ElementsAre("s0r2"))));
+}
+
+// Open, since they have proof before the spare starts: journal/histories-that-look-alike.md.
 TEST_F(Recovery, KnownGapTheOldMachinesOfAllWitnessesDoNotOutvoteASpareWhileEtcdIsLost) {
   AddNode("spare");
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
@@ -337,6 +353,27 @@ TEST_F(Recovery, KnownGapTheOldMachinesOfAllWitnessesDoNotOutvoteASpareWhileEtcd
   Run(5s);
   const bool is_current = GetStatus().version == 2;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_current), "is_current");
+}
+
+TEST_F(Recovery, OldDisksAtNewAddressesDoNotOutvoteAWitness) {
+  ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
+  Run(5s);
+  const std::map<std::string, FakeNode> old = nodes;
+  const KvRange backup = etcd.Backup();
+  ASSERT_THAT(Publish(Replace("two")), IsVersion(2));
+  LeaveOnly("none");
+  etcd.Restore(backup);
+  Elect();
+  for (const std::string& name : kSeated) {
+    if (name != "s0r2") {
+      nodes[name] = old.at(name);
+      nodes[name].description.info.address = name + ":2";
+    }
+    Restart(name);
+    Run(2s);
+  }
+  Run(10s);
+  EXPECT_EQ(GetStatus().version, 2);
 }
 
 class CopyOfASingleDisk : public Recovery, public testing::WithParamInterface<int> {};

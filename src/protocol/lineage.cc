@@ -1,6 +1,7 @@
 #include "protocol/lineage.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 namespace sheaf {
@@ -42,6 +43,7 @@ void Lineage::Succeed(const CatalogStamp& last) {
   if (last.cluster.empty() || last.unwitnessed) return;
   if (leaders.size() == kMostLeaders) leaders.erase(leaders.begin());
   leaders.push_back(last);
+  unbroken_leaders = std::min<uint32_t>(unbroken_leaders + 1, leaders.size());
 }
 
 bool Lineage::Includes(const CatalogStamp& own, const CatalogStamp& earlier) const {
@@ -57,6 +59,13 @@ bool Lineage::Includes(const CatalogStamp& own, const CatalogStamp& earlier) con
   const auto leader = std::ranges::find(leaders, earlier.ballot(), &CatalogStamp::ballot);
   if (leader != leaders.end()) return !IsNewer(earlier, *leader);
   return HasForgotten(earlier);
+}
+
+bool Lineage::IsUnbrokenSince(const CatalogStamp& own, const CatalogStamp& earlier) const {
+  auto unbroken = leaders | std::views::reverse | std::views::take(unbroken_leaders);
+  return Includes(own, earlier) &&
+         (earlier.ballot() == own.ballot() ||
+          std::ranges::count(unbroken, earlier.ballot(), &CatalogStamp::ballot) > 0);
 }
 
 bool Lineage::HasBranchBeyond(const Lineage& other) const {

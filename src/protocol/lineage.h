@@ -65,7 +65,9 @@ struct Lineage {
 
   std::vector<Branch> branches;       // all, oldest first
   std::vector<CatalogStamp> leaders;  // the last catalog of each recent leader, oldest first
-  SHEAF_FIELDS(branches, leaders)
+  // How many of the last of those led here with no cold start and no branch. Level 4 drops it, which is safe.
+  uint32_t unbroken_leaders = 0;
+  SHEAF_FIELDS(branches, leaders, unbroken_leaders)
 
   // A new leader goes on from `last`.
   void Succeed(const CatalogStamp& last);
@@ -73,6 +75,9 @@ struct Lineage {
   // Whether `earlier` is `own`, the stamp of this lineage's catalog, or led to it. What is older than every
   // remembered leader is taken to have.
   bool Includes(const CatalogStamp& own, const CatalogStamp& earlier) const;
+  // The same, if each election since had most witnesses' promises from processes that had caught up. Copies
+  // of disks give none, so this lineage is then no copy's, wherever its nodes have moved.
+  bool IsUnbrokenSince(const CatalogStamp& own, const CatalogStamp& earlier) const;
   bool HasForgotten(const CatalogStamp& earlier) const {
     return leaders.empty() || IsNewer(leaders.front(), earlier);
   }

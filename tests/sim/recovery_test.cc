@@ -346,8 +346,7 @@ TEST_P(RecoveryTest, KnownGapWitnessesThatWentBackMarkTheirAnswersWhileNoControl
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(MayBeStale(world_->nodes[0]->health())), "MayBeStale");
 }
 
-// Open: journal/seeds-that-fail.md.
-TEST_P(RecoveryTest, KnownGapOldDisksAtNewAddressesDoNotOutvoteAWitnessWhileEtcdIsLost) {
+TEST_P(RecoveryTest, OldDisksAtNewAddressesDoNotOutvoteAWitnessWhileEtcdIsLost) {
   Found({.shards = 1, .replicas = 3});
   const Names moved = {Seated(0)[0], Seated(0)[1]};
   std::map<std::string, MemoryEnv> backups;
@@ -374,8 +373,7 @@ TEST_P(RecoveryTest, KnownGapOldDisksAtNewAddressesDoNotOutvoteAWitnessWhileEtcd
   Wait();
   Start({stayed});
   Wait();
-  const uint64_t published = (*CatalogStore::Peek(world_->etcd))->stamp.published;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(published, 2), "published");
+  EXPECT_EQ((*CatalogStore::Peek(world_->etcd))->stamp.published, 2);
 }
 
 // Open, since its loss may have been accepted meanwhile, as in the next:

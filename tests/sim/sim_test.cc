@@ -59,7 +59,8 @@ TEST(Simulation, OneSaveMayPublishAVersionAndDropItsModel) { EXPECT_EQ(Simulate(
 TEST(Simulation, ABlackoutSparesTheLastRecordOfASave) { EXPECT_EQ(Simulate(2000869).failure, ""); }
 
 TEST(Simulation, SeedsThatOnceFailedPass) {
-  for (const uint64_t seed : {1001012, 5000812, 5000893, 5001385, 5001483, 9000060}) ExpectToPass(seed, 1);
+  for (const uint64_t seed : {1001012, 2000192, 5000812, 5000893, 5001385, 5001483, 9000060})
+    ExpectToPass(seed, 1);
 }
 
 TEST(Simulation, TakesNoStatusFromAPausedController) {
