@@ -122,7 +122,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [checking-a-sweep](checking-a-sweep.md) | 2027-01-09 | A compaction reads each new chain back before the old files go. | `src/store/chain_check.h` | Stands |
 | [arenas-give-blocks-back](arenas-give-blocks-back.md) | 2027-01-09 | A table with many free slots moves its rows out of its sparsest blocks. | `src/store/repack.h` | Stands |
 | [coming-back-fast](coming-back-fast.md) | 2027-01-09 | A restart loads in parallel, current versions first, and a repair asks all peers at once. | `src/store/loader.h`, `src/shard/fetch_schedule.h` | Stands |
-| [a-deltas-writes](a-deltas-writes.md) | 2027-01-09 | The list of copies and the witness record are still written whole. | `src/store/copy_list.h` | Open |
+| [a-deltas-writes](a-deltas-writes.md) | 2027-01-09 | The witness record is still written whole. | `src/shard/witness.h` | Open |
+| [list-of-copies](list-of-copies.md) | 2027-01-10 | Versions share their layers, and the list of copies is a base and edits. | `src/store/chain.h`, `src/store/list_file.h` | Stands |
 | [room-for-deltas](room-for-deltas.md) | 2027-01-09 | A draft must leave each other model room for its deltas. | `src/protocol/model_room.h` | Stands |
 | [ready-for-the-next](ready-for-the-next.md) | 2027-01-08 | A process is ready once its peers reach it, and it has all that they can give it. | `src/shard/catch_up.h`, `src/protocol/reachability.h` | Stands |
 | [one-name-many-servers](one-name-many-servers.md) | 2027-01-09 | A configured name with several addresses is several servers. | `src/net/resolver.h` | Stands |

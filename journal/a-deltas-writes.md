@@ -1,6 +1,6 @@
 # A small delta's writes grow with the retained versions
 
-**Open,** and pinned by `tests/bugs/test_delta_writes.py`. `experiments/delta-writes/count.py` traces one node, which is a witness, through six deltas of four rows in every table. These are its writes for each delta, in KB, from one run each.
+**Open** for the witness record and the spare catalog, and [mended for the list of copies](list-of-copies.md) since this was written. It is pinned by `tests/bugs/test_delta_writes.py`. `experiments/delta-writes/count.py` traces one node, which is a witness, through six deltas of four rows in every table. These are its writes for each delta, in KB, from one run each.
 
 | Tables | Pins | Rows | List of copies | Witness record | Catalog and its log |
 |---|---|---|---|---|---|

@@ -50,7 +50,7 @@ In each row the two runs give Sheaf the same disks, messages and clocks, and nee
 | Nodes whose loss was accepted, and that the command could not reach, vouch for each other if they have never stopped (`RecoveryTest.KnownGapNodesThatWereOnlyCutOff…`). So does a left-out majority that reaches neither the leader nor a restored seed (`KnownGapSoDoMostWitnesses…`). | The rest of the cluster is down. Reads must need no control plane. |
 | Witnesses that are only cut off are all started again from snapshots, and the originals vouch for each other (`LeaseTermsTest.KnownGap…`). | They were moved with their disks. |
 | Nodes with no leader follow a controller that runs on a copy of etcd, so a rehearsal's publish reaches them (`RecoveredCallerTest.KnownGap…`). | The controllers and etcd have moved. |
-| The machines from which the witnesses were moved start in their place, beside an old etcd, or a lost one and no witness that knows better. ([With such a witness](bugs/old-machines-outvote-witness-that-stayed.md) the outcome is the same, though the runs differ.) The later versions become another history (`Recovery.KnownGapTheOldMachines…`). | The node that knows them has followed a clone. |
+| The machines from which the witnesses were moved start in their place, beside an old or lost etcd. No node that knows better reports in time, or [there has been a cold start since](bugs/old-machines-outvote-witness-that-stayed.md). The later versions become another history (`Recovery.KnownGapTheOldMachines…`). | The node that knows them has followed a clone. |
 | A new reader follows a rehearsal, which alone answers at its seeds. | It is the rehearsal's own reader, with the same file. |
 | An earlier cluster's disk of the same name serves, marked, as the last survivor. | It is the last survivor. A new reader knows only the name. |
 | `sheaf init` founds a second cluster while etcd is erased and every disk is away. | A new cluster. |

@@ -49,7 +49,7 @@ A model went through the losses and wrong answers that were listed at `cb1553f8`
 
 ## Still open, on histories
 
-These are the README's losses and wrong answers that concern copies, restores, clones, witnesses and numbers. Each has a [harmless twin](histories-that-look-alike.md#what-is-left), but for the first two and the last two. One has a narrowing left to try: [a witness that stayed could be told from a clone's](bugs/old-machines-outvote-witness-that-stayed.md).
+These are the README's losses and wrong answers that concern copies, restores, clones, witnesses and numbers. Each has a [harmless twin](histories-that-look-alike.md#what-is-left), but for the first two and the last two. One has since been narrowed to [moves that were a cold start](bugs/old-machines-outvote-witness-that-stayed.md).
 A name in lower case is in `tests/bugs`.
 
 | Known issue | Expected failure | Attempt that failed |
@@ -58,7 +58,7 @@ A name in lower case is in `tests/bugs`.
 | Files that 0.1.0 spoilt everywhere | `SpoiltFilesTest.KnownGap…` | None is possible: [the deletes are on no disk](bugs/compaction-drops-needed-deletes.md) |
 | A left-out node undoes an unstamped restore | `test_a_node_that_was_left_out…` | Refuse what most witnesses lack |
 | A node follows a clone that its file names, and takes others along | `SpareWithACopysCatalog.KnownGap…` | None. Two attempts narrowed it. |
-| The witnesses' former machines outvote the others | `Recovery.KnownGapTheOldMachines…`, `OldMachines.KnownGap…` | Believing [a spare](bugs/clones-spare-wins-lost-etcd.md) or [a witness](bugs/clones-witness-wins-lost-etcd.md) lets a clone in |
+| The witnesses' former machines outvote the others | `Recovery.KnownGapTheOldMachines…`, `OldMachines.KeepTheirRows…` | Believing [a spare](bugs/clones-spare-wins-lost-etcd.md) or [a witness](bugs/clones-witness-wins-lost-etcd.md) lets a clone in |
 | Nodes follow a controller on a copy of etcd | `RecoveredCallerTest.KnownGap…` | None. Without notices, moved controllers strand the nodes. |
 | A delta lands on rows that went back with etcd | `test_a_delta_needs_its_base…` | Every cold start is a restore |
 | Witnesses that went back vouch | `RecoveryTest.KnownGapWitnessesThatWentBack…` | None |

@@ -56,4 +56,4 @@ All ran beside builds and other tests, at loads of up to 270.
 | `make test-kubernetes`, built at `-O1` | `7a7fdf4b` | Passed |
 | `make check-planted` | `7a7fdf4b` | 27 of 28 caught. `restarted-witness-leases` no longer planted anything. It was rewritten, and caught at `79d0d032`. |
 | The 102 checks of losses, wrong answers, holes and crashes | `79d0d032` | All passed |
-| 10,000 seeds | `a3503442` | [One fails](seeds-that-fail.md#one-that-fails) |
+| 10,000 seeds | `a3503442` | [One fails](seeds-that-fail.md#the-last) |

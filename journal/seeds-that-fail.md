@@ -21,10 +21,8 @@ Five of 10,000 failed at `fd3aecbd`, and a sixth once those were mended, since a
 
 All passed with these fixes, and with [the trust in a witness that stayed](bugs/old-machines-outvote-witness-that-stayed.md).
 
-## One that fails
+## The last
 
-Once that trust was undone, 2000192 failed: a serial that was taken is free again. Two of three nodes have swapped addresses and gone back to old disks, and etcd is lost. The leader takes the third node's newer catalog for a clone's.
-That is the reopened bug, with no operator's slip. No version had been published in that run. `Simulation.KnownGapOldDisksAtNewAddresses…` pinned the seed, and no assertion was changed.
-When [gossip changed](upkeep-below-lookups.md), that seed drew other faults. `RecoveryTest.KnownGapOldDisksAtNewAddresses…` now scripts the case.
-
-Believing the witness only when the others have moved since their own catalogs would pass it, by reading. It would also let a clone's witness replace the rows of live nodes that have moved, so it was not tried.
+Once that trust was undone, 2000192 failed: a serial that was taken is free again. Two of three nodes have swapped addresses and gone back to old disks, and etcd is lost. The leader took the third node's newer catalog for a clone's.
+It passes since [a catalog with no cold start behind it is believed](bugs/old-machines-outvote-witness-that-stayed.md), and is among `SeedsThatOnceFailedPass`.
+That was seen before [gossip changed](upkeep-below-lookups.md) and the seed drew other faults. `RecoveryTest.OldDisksAtNewAddresses…` now scripts the case.

@@ -7,6 +7,6 @@ They took the rehearsal's catalog, and served its rows with no mark or warning.
 
 **Fix.** It was undone. Both bugs need a lost etcd and more, but the other keeps the data and warns.
 
-**Cost.** That other bug is open again, and [one seed of 10,000](../seeds-that-fail.md#one-that-fails) meets it.
+**Cost.** That other bug was open again until a later fix, and [one seed of 10,000](../seeds-that-fail.md#the-last) met it.
 
 **Test.** `Recovery.AClonesWitnessThatReportsFirstDisplacesNothingWhileEtcdIsLost`, which fails with that fix.

@@ -22,7 +22,7 @@ def bytes_rewritten(before: dict[Path, bytes], after: dict[Path, bytes]) -> int:
     return sum(len(new) for file, new in after.items() if not new.startswith(before.get(file, b"")))
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a node writes its list of copies whole")
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a witness writes its record whole")
 def test_pins_do_not_multiply_what_a_small_delta_writes(unstarted: Cluster) -> None:
     cluster, names = unstarted, [f"table{number}" for number in range(40)]
     cluster.up("--shards", 1, "--routers", 0)
