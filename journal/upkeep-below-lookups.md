@@ -25,6 +25,8 @@ Rounds are 2 ms apart after each change of the catalog, and slow to 100 ms, sinc
 The first form passed to another gatherer after any incomplete answer. With two silent holders in each shard, all three levels then kept turning past the good one, and nothing was deleted in 15 s.
 Now a silent gatherer loses its turn at once, and one with part of an answer after eight tries.
 
+At 25 x 3 in `CrowdingTest`, the old gate made 1,800 dials, and the test allows 150.
+
 **Cost.** Silent holders delay a deletion by up to 12 s, where it was 1 s. A node of 0.2.0 gathers nothing, so during an upgrade a retired plan may stay until the gatherers have restarted.
 
 ## A late leader
@@ -69,3 +71,32 @@ A node's own dials go before a crowd of callers, so that it finds a new leader. 
 
 The thread protects those that run at the expense of those that arrive, and the cheaper handshakes give most of that back. It does nothing for a restart of all routers, in which lookups wait for connections.
 The last row tells the builds apart no better than chance.
+
+## What stands in the way of a returning zone
+
+A trial that had lowered the whole of each node's agent kept 99.3% there, in one run. This does not. We profiled one return, on a noisy machine, where it kept 64% and 0.2.0 kept 41%.
+Sixty nodes, the controllers and etcd shared three cores, which were full from the return to the end of the profile.
+
+| Those three cores | Starting processes, and their first load | Handshakes | Agents | Lookups |
+|---|---|---|---|---|
+| From 0.5 to 1.5 s | 28% | 8% | 9% | 37% |
+| From 1.5 to 5 s | 2% | 31% | 10% | 45% |
+
+A thread at nice 10 gets a tenth of a core, but here dozens of processes each have one. They made 2,000 connections. And the client's throttle refused three in five of the misses.
+So what remains is fewer connections, another answer to overload, and perhaps a lower priority. Nodes with machines of their own have one such thread each.
+
+## Other upkeep
+
+We sampled 60 x 3 with 100 rankers at 4,000 lookups a second, once. Between publishes, over all 180 nodes:
+
+| At the priority of lookups | Cores | For each node |
+|---|---|---|
+| Agents: heartbeats, pings, catalogs | 0.28, and up to 0.69 in a publish | 1.5 ms a second |
+| Main threads, which read the container's limits; this includes other programs of that name | 0.15 | Under 0.8 ms |
+| Reading the certificates' files; checking the node's address | 0.07; 0.04 | 0.6 ms |
+
+The serving threads had 4.7 cores. All of this is 0.3% of a core for a node, and heartbeats wait for most of it, so it stays. Loading, scrubbing, catalogs' files and hot lists were already low, but for a node's first load.
+Only the gRPC port's handshakes needed mending. That run kept 92.7% on time, with its servers' cores nearly full, and had no old build beside it.
+
+**Open.** A rebalance's senders still dial every holder, which took 40 core-seconds at 60 x 3. That is now at low priority.
+In the sampled run, versions took 5.5 to 6.3 s to become visible. Whether the thread slows a publisher's dials to full nodes was not measured, nor was nice 15.
