@@ -218,7 +218,7 @@ TEST_F(HandshakeTest, OneThatIsDisplacedWhileItWaitsItsTurnEndsAtOnce) {
   Resume();
 }
 
-#ifndef __SANITIZE_THREAD__  // which lets no child of a process with threads start one
+#ifndef SHEAF_TSAN  // which lets no child of a process with threads start one
 TEST_F(HandshakeTest, AChildOfForkStartsAThreadOfItsOwn) {
   const std::unique_ptr<Server> server = Serve(As("node"));
   BlockingRpc parents(As("reader"));
