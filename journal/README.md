@@ -184,6 +184,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
+| [many-writers](many-writers.md) | 2027-01-10 | Deltas without a base all apply, and each writer names one after a rollback. | `src/control/writers.h` | Stands |
 | [files-that-look-whole](files-that-look-whole.md) | 2027-01-07 | Which damaged inputs leave evidence, and which cannot be told from sound ones. | `src/input` | Stands |
 | [input-records](input-records.md) | 2027-01-08 | A trainer seals its save, and a table's input may not lose what it had. | `src/control/input_records.h`, `src/input/seal.h` | Stands, but for what a seal excuses |
 | [rerun-deltas](rerun-deltas.md) | 2027-01-10 | A model remembers its last deltas exactly, and of the rest only the latest time. | `src/control/reruns.h` | Stands |

@@ -76,7 +76,8 @@ struct PublishOptions {
   // The keys of a model's last 2,000 versions are remembered.
   std::string key;
   std::string label;
-  // Publish only if no table that it touches has changed since this version.
+  // Publish only if no table that it touches has changed since this version. Deltas without one never
+  // conflict with each other, and apply in the order of their versions.
   std::optional<uint64_t> base;
   // Fixes the plan's lane count, for a publish that replaces every table. The cluster remembers it for later
   // plans; 0 gives the choice back to the planner.
@@ -102,6 +103,11 @@ struct PublishOptions {
   // The predecessor: a table that is new to this model must have the IDs, files and list of checksums that it
   // had in that one. By default it is the newest model whose name differs only in digits. A notice names it.
   std::string like;
+  // After a rollback, a recovery or a rebuild that overwrote deltas, each writer must name a `base` once.
+  // Writers differ by their certificates and by this, of up to 200 bytes. By default each process is one, and
+  // all ranks of a draft with several parts are one. Give a name so that a restart does not make a new
+  // writer.
+  std::string writer;
 };
 
 struct DraftSpec {

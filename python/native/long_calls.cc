@@ -62,7 +62,8 @@ PublisherOptions OptionsFor(const Target& target) {
 }
 
 PublishOptions OptionsOf(const OptionFields& fields) {
-  const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta, like] = fields;
+  const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta, like, writer] =
+      fields;
   return {.key = key,
           .label = label,
           .base = base,
@@ -72,7 +73,8 @@ PublishOptions OptionsOf(const OptionFields& fields) {
           .allow_similar_names = similar_names,
           .hold = hold,
           .meta = meta,
-          .like = like};
+          .like = like,
+          .writer = writer};
 }
 
 }  // namespace sheaf::python

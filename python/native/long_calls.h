@@ -26,7 +26,7 @@ using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::c
 // Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold, metadata and
 // the predecessor.
 using OptionFields = std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool,
-                                bool, Metadata, std::string>;
+                                bool, Metadata, std::string, std::string>;
 // The cluster, the model, and the patience in milliseconds.
 using Target = std::tuple<std::string, std::string, double>;
 

@@ -10,7 +10,7 @@ __version__: str
 # Name, mode, dimension, element type, expected rows, and whether those are an estimate.
 TableFields: TypeAlias = tuple[str, int, int, int, int, bool]
 # Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold, metadata, like.
-OptionFields: TypeAlias = tuple[str, str, int | None, bool, bool, bool, bool, bool, dict[str, str], str]
+OptionFields: TypeAlias = tuple[str, str, int | None, bool, bool, bool, bool, bool, dict[str, str], str, str]
 # The cluster, the model, and the patience in milliseconds.
 Target: TypeAlias = tuple[str, str, float]
 # Table, action, shape, rows now, writes and deletes.

@@ -62,6 +62,7 @@ class PublishOptions(TypedDict, total=False):
     meta: Mapping[str, str]  # for readers; added to the current version's, unless every table is replaced
     label: str
     base: int | None  # publish only if no table that it touches has changed since this version
+    writer: str  # each must name a base once after a rollback; by default each process is one
     allow_shrink: bool  # let it remove most of a table's rows, or both files and rows
     allow_reshape: bool  # let it change a table's dimension or element type
     allow_numbering: bool  # let rows without IDs replace a table that has IDs
@@ -95,6 +96,7 @@ def native_options(
         options.get("hold", False),
         meta,
         options.get("like") or "",
+        options.get("writer", ""),
     )
     patience_ms = options.get("patience_ms", _DEFAULT_PATIENCE_MS)
     return native_target(cluster, options.get("model", DEFAULT_MODEL), patience_ms), fields

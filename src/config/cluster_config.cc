@@ -2,23 +2,17 @@
 
 #include <arpa/inet.h>
 #include <linux/magic.h>
-#include <sys/utsname.h>
 #include <sys/vfs.h>
 
 #include <filesystem>
 #include <fstream>
 
 #include "base/status.h"
+#include "config/host_name.h"
 #include "pki/certificates.h"
 
 namespace sheaf {
 namespace {
-
-std::string HostName() {
-  utsname system{};
-  uname(&system);
-  return system.nodename;
-}
 
 LookupPath ReadPath(const ConfigFile& file) {
   const std::string path = file.String("path", "auto");

@@ -17,6 +17,7 @@
 #include "control/room.h"
 #include "control/seating.h"
 #include "control/served.h"
+#include "control/writers.h"
 #include "planner/planner.h"
 
 namespace sheaf {
@@ -46,6 +47,8 @@ Status CheckLimits(const Catalog& catalog, const BeginDraft& request) {
   if (request.idle_timeout < kShortestIdleTimeout || request.idle_timeout > kLongestIdleTimeout) {
     return Error(Code::kInvalidArgument, "a draft's idle timeout is between a second and a week");
   }
+  if (request.writer.size() > kMaxLabelBytes)
+    return Error(Code::kInvalidArgument, "a writer's name has at most ", kMaxLabelBytes, " bytes");
   SHEAF_TRY(ValidateModelName(request.model));
   SHEAF_TRY(ValidateMetadata(request.meta));
   if (request.kind != DraftKind::kPublish && (request.hold || !request.meta.empty()))
@@ -119,6 +122,8 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   draft.terms = TermsOf(request);
   SHEAF_ASSIGN(draft.terms.predecessor, ChoosePredecessor(term, request, scope));
   SHEAF_TRY(CheckIntent(catalog, request, draft.terms.predecessor));
+  draft.writer = WriterOf(term.caller, request);
+  SHEAF_TRY(CheckWriterKnows(catalog, request, draft.writer));
   RecordFiles(term, request, draft);
   draft.part_count = request.parts;
   // New lanes move every row.
@@ -224,6 +229,9 @@ bool MustWaitFor(const Catalog& catalog, const DraftRecord& draft, const DraftRe
   if (draft.kind == DraftKind::kPromotion || other.hold) return false;
   if (other.state == DraftState::kWriting)
     return ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft);
+  // Such deltas may come without a gap, so only those that were there first are waited for.
+  const bool came_later = draft.asked != Ticket() && draft.asked < other.asked;
+  if (IsFreeDelta(catalog, other) && (IsFreeDelta(catalog, draft) || came_later)) return false;
   const auto shared = [&](const DraftTable& table) { return other.FindTable(table.entry.name) != nullptr; };
   return Restores(other.kind) || ChangesPlan(catalog, other) || std::ranges::any_of(draft.tables, shared);
 }
@@ -386,6 +394,7 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const
   draft.key = request.key;
   draft.fingerprint = Fingerprint(request);
   draft.attempt = request.attempt;
+  draft.asked = request.asked;
   draft.label = request.label;
   draft.kind = request.kind;
   draft.began_at = request.base.value_or(term.catalog.CurrentNumber(request.model));

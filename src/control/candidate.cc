@@ -51,9 +51,16 @@ Status CheckNotDropped(const Catalog& catalog, const DraftRecord& draft, const s
 }
 
 // The last version whose change to the table the draft must have known of.
-uint64_t LastConflict(const DraftRecord& draft, const DraftTable& change, const TableRecord& served) {
-  return draft.overtakes_deltas && change.change == ChangeKind::kReplace ? served.replaced_in
-                                                                         : served.changed_in;
+uint64_t LastConflict(const Catalog& catalog, const DraftRecord& draft, const DraftTable& change,
+                      const TableRecord& served) {
+  const bool passes_deltas =
+      change.change == ChangeKind::kReplace ? draft.overtakes_deltas : IsFreeDelta(catalog, draft);
+  return passes_deltas ? served.replaced_in : served.changed_in;
+}
+
+// An earlier release has only the flags.
+uint64_t LastWithdrawal(const TableRecord& table) {
+  return table.rolled_back || table.overtook ? table.changed_in : table.withdrawn_in;
 }
 
 // Whether the table ends up as its input alone says.
@@ -67,7 +74,8 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
   const auto found = tables.find(name);
   if (found == tables.end()) {
     SHEAF_TRY(CheckNotDropped(catalog, draft, name));
-  } else if (const uint64_t last = LastConflict(draft, change, found->second.record); last > draft.began_at) {
+  } else if (const uint64_t last = LastConflict(catalog, draft, change, found->second.record);
+             last > draft.began_at) {
     return Error(Code::kConflict, "table ", name, " was changed by version ", last,
                  ", after this publish's base, version ", draft.began_at);
   }
@@ -212,6 +220,12 @@ uint32_t ModelSerialFor(const Catalog& catalog, const DraftRecord& draft) {
 
 }  // namespace
 
+bool IsFreeDelta(const Catalog& catalog, const DraftRecord& draft) {
+  const auto is_patch = [](const DraftTable& table) { return table.change == ChangeKind::kPatch; };
+  return catalog.IsUpgraded() && draft.overtakes_deltas && draft.terms.wholes.empty() &&
+         std::ranges::all_of(draft.tables, is_patch);
+}
+
 Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
   SHEAF_ASSIGN(Composition composed, draft.kind == DraftKind::kPublish ? ComposePublish(catalog, draft)
                                                                        : ComposeFromSource(catalog, draft));
@@ -313,8 +327,10 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
                                  : old.digest != table.digest || old.overtook || old.rolled_back ||
                                        old.changed_in < catalog.resumed_at;
       const bool is_backup = draft.terms.is_export || (found == before.end() && ReplacesLostCluster(catalog));
-      table.overtook = written && (old.changed_in > draft.began_at || (is_backup && goes_back));
+      const bool overwrites = IsRebuilt(draft, entry.name) && old.changed_in > draft.began_at;
+      table.overtook = written && (overwrites || (is_backup && goes_back));
     }
+    table.withdrawn_in = table.rolled_back || table.overtook ? table.changed_in : LastWithdrawal(old);
   }
 }
 

@@ -18,6 +18,10 @@ struct Composition {
   Uid base;
 };
 
+// Whether it only patches, and named no base. Such drafts never conflict with each other: each is sealed on
+// whichever version is current when its turn comes.
+bool IsFreeDelta(const Catalog& catalog, const DraftRecord& draft);
+
 // The version that the draft would make if it were published now. kConflict if a table that it touches, or
 // the plan that its rows were placed by, has changed since it began.
 Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft);

@@ -335,7 +335,7 @@ TEST_F(InputRecordsTest, APublisherThatKnowsNoQuantisedRowsIsToldToUpgrade) {
           static_cast<uint32_t>(request.size() - sizeof(uint32_t)));
     return CheckSenderReadsModel(cluster_.Saved(), AsBytes(request), {}).code();
   };
-  const size_t since_like = sizeof(uint32_t);  // It is the last field, and empty.
+  const size_t since_like = 2 * sizeof(uint32_t);  // It and `writer` are the last fields, and empty.
   Publish(Whole("m", std::nullopt));
   EXPECT_EQ(check(since_like), Code::kOk);
   BeginDraft packed = Whole("m", std::nullopt);

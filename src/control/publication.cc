@@ -14,6 +14,7 @@
 #include "control/retry_keys.h"
 #include "control/room.h"
 #include "control/served.h"
+#include "control/writers.h"
 
 namespace sheaf {
 namespace {
@@ -157,6 +158,7 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
       SHEAF_TRY(JoinDraft(term_, request, *open));
     return std::optional<DraftStatus>();
   }
+  if (!request.dry_run) NoteNamedBase(term_.catalog, request, WriterOf(term_.caller, request));
   SHEAF_ASSIGN(DraftRecord draft, PlanDraft(term_, request, scope));
   const std::optional<Obstacle> obstacle = FindObstacle(term_, draft);
   if (request.dry_run || obstacle) {
@@ -450,6 +452,7 @@ void Publication::Publish(DraftRecord& draft) {
     draft.candidate->traffic = draft.traffic;
   } else {
     RecordChanges(catalog, draft.candidate->manifest);
+    RememberWriter(model, draft, draft.candidate->manifest.number);
     model.fixed_lanes = draft.lanes.value_or(model.fixed_lanes);
     if (draft.traffic) model.traffic = *draft.traffic;
   }

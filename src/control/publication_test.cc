@@ -355,11 +355,14 @@ TEST(Publication, PublishersOfDifferentTablesCommitTogetherAndKeepEachOthersRows
   EXPECT_FALSE(cluster.nodes["s0r0"].copies.contains({b.id, 0})) << "the first candidate is reclaimed";
 }
 
-TEST(Publication, OfTwoDraftsOfOneTableTheFirstToCommitWins) {
+TEST(Publication, OfTwoDraftsWithOneBaseAndTableTheFirstToCommitWins) {
   TestCluster cluster;
   ASSERT_THAT(cluster.Publish(Replace("one")), IsVersion(1));
-  const DraftRef first = *cluster.Write(Patch("first", "a"));
-  const DraftRef second = *cluster.Write(Patch("second", "a"));
+  BeginDraft delta = Patch("first", "a");
+  delta.base = 1;
+  const DraftRef first = *cluster.Write(delta);
+  delta.key = "second";
+  const DraftRef second = *cluster.Write(delta);
   cluster.Send(kCommitDraft, CommitDraft{first, true});
   EXPECT_THAT(cluster.Commit(second), FailsWith(Code::kConflict, "changed by version 2"));
   EXPECT_THAT(cluster.Commit(first), IsVersion(2));

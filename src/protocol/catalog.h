@@ -92,7 +92,8 @@ struct TableRecord {
   uint64_t replaced_in = 0;  // the last version that changed it other than by a delta
   bool overtook = false;     // `changed_in` withdrew changes that were made after its own base
   InputRecord input;
-  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook, input)
+  uint64_t withdrawn_in = 0;  // the last version for which `rolled_back` or `overtook` was set
+  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook, input, withdrawn_in)
 };
 
 enum class DraftKind : uint8_t {
@@ -250,7 +251,7 @@ struct DraftRecord {
   std::string model = kDefaultModelName;
   bool hold = false;
   Metadata meta;                  // what the publish adds
-  bool overtakes_deltas = false;  // to the tables that it replaces
+  bool overtakes_deltas = false;  // to the tables that it replaces or patches
   Ticket asked;                   // when the request that began it first reached a leader
   bool commit_requested = false;
   bool sets_meta = false;  // a rollback whose source only has its target's rows; `meta` is the target's
@@ -260,10 +261,11 @@ struct DraftRecord {
   // An earlier draft with its key was aborted. That one's writers may still come, and look like its own.
   bool is_rerun = false;
   std::optional<uint32_t> disputed_part;  // of a rerun: two attempts at it had different rows
+  uint64_t writer = 0;                    // control/writers.h; 0 if an earlier release began it
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
                hopeless_for, terms, author, model, hold, meta, overtakes_deltas, asked, commit_requested,
-               sets_meta, lanes, traffic, is_rerun, disputed_part)
+               sets_meta, lanes, traffic, is_rerun, disputed_part, writer)
 
   const DraftTable* FindTable(std::string_view name) const;
 };
@@ -323,6 +325,14 @@ struct CancelledKey {
   SHEAF_FIELDS(key_hash, model_hash, attempt, before, serial)
 };
 
+// control/writers.h
+struct KnownWriter {
+  uint64_t hash = 0;
+  uint64_t knows_of = 0;    // the withdrawals up to this version
+  uint64_t rebuilt_in = 0;  // the last version in which it replaced a table
+  SHEAF_FIELDS(hash, knows_of, rebuilt_in)
+};
+
 // What a rollback needs of a version that may have retired, while another has its rows.
 struct ServedVersion {
   uint64_t number = 0;
@@ -348,8 +358,9 @@ struct ModelRecord {
   uint64_t first = 0;                   // a named model's first number; 0 if an earlier release published it
   std::optional<uint32_t> predecessor;  // the serial of the model that its first version took after
   int64_t forgotten_ns = 0;             // no delta that has left `used_keys` was saved later
+  std::vector<KnownWriter> writers;     // by their last publishes
   SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
-               meta_changed_in, first, predecessor, forgotten_ns)
+               meta_changed_in, first, predecessor, forgotten_ns, writers)
 };
 
 // A change that someone made, for `sheaf history`.
@@ -439,7 +450,7 @@ struct Catalog {
                caller_limits, default_model.shard_count, models, removals, default_model.served,
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
                commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
-               skipped_earlier, reservations, spent_keys, default_model.forgotten_ns)
+               skipped_earlier, reservations, spent_keys, default_model.forgotten_ns, default_model.writers)
 
   // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
   NumberSet Skipped() const;

@@ -60,8 +60,9 @@ struct BeginDraft {
   std::string label;
   DraftKind kind = DraftKind::kPublish;
 
-  // The draft fails with kConflict if a table that it touches has changed since this version; by default,
-  // since the draft began. A rollback that names a base touches every table.
+  // The draft fails with kConflict if a table that it touches has changed since this version. Without one,
+  // deltas that came since it began stop only a diff or a drop. A rollback that names a base touches every
+  // table.
   std::optional<uint64_t> base;
 
   // kPublish.
@@ -96,9 +97,10 @@ struct BeginDraft {
   Ticket asked;            // the earliest in any answer to this call, so that a cancel ends its wait
   bool is_export = false;  // kPublish of rows that were served before, and may have changed since
   std::string like;        // kPublish. PublishOptions describes it.
+  std::string writer;      // likewise
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
                idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
-               model, hold, meta, asked, is_export, like)
+               model, hold, meta, asked, is_export, like, writer)
 };
 
 // Names a draft by `id`, or if that is empty, the newest draft with `key`. Give both when both are known.

@@ -35,6 +35,10 @@ uint64_t RoomToKeep(const Catalog& catalog, const DraftRecord& draft, const Stor
     all_bytes += bytes;
     most_bytes = std::max(most_bytes, bytes);
   }
+  // Each lists its tables, and then has a candidate.
+  for (const DraftRecord& other : catalog.drafts) {
+    if (other.id != draft.id) all_bytes += (other.tables.size() * kBytesPerTable) + most_bytes;
+  }
   return kCatalogsInPassing * (all_bytes + kVersionsOfRollbacks * most_bytes) + usage.upkeep_bytes;
 }
 

@@ -1,5 +1,9 @@
 #include "writer/begin_request.h"
 
+#include <unistd.h>
+
+#include "config/host_name.h"
+
 namespace sheaf {
 namespace {
 
@@ -7,10 +11,16 @@ namespace {
 // memory on every node, and may hold up the next rebuild.
 constexpr Duration kFolderIdleTimeout = 15s;
 
-BeginDraft RequestWith(const PublishOptions& options) {
+// Any rank of a job may be the one that begins its draft.
+std::string WriterOf(const PublishOptions& options, uint32_t parts) {
+  return !options.writer.empty() || parts > 1 ? options.writer : Cat(HostName(), '/', getpid());
+}
+
+BeginDraft RequestWith(const PublishOptions& options, uint32_t parts) {
   return {.key = options.key.empty() ? Uid::New().ToString() : options.key,
           .label = options.label,
           .base = options.base,
+          .parts = parts,
           .allow_shrink = options.allow_shrink,
           .lanes = options.lanes,
           .allow_reshape = options.allow_reshape,
@@ -18,7 +28,8 @@ BeginDraft RequestWith(const PublishOptions& options) {
           .allow_similar_names = options.allow_similar_names,
           .hold = options.hold,
           .meta = options.meta,
-          .like = options.like};
+          .like = options.like,
+          .writer = WriterOf(options, parts)};
 }
 
 std::optional<TableShape> KnownShape(TableShape shape) {
@@ -33,8 +44,7 @@ ChangeKind KindOf(TableMode mode) {
 }  // namespace
 
 BeginDraft MakeBeginRequest(const DraftSpec& spec) {
-  BeginDraft request = RequestWith(spec.options);
-  request.parts = spec.parts;
+  BeginDraft request = RequestWith(spec.options, spec.parts);
   request.idle_timeout = spec.idle_timeout;
   for (const TableSpec& table : spec.tables) {
     TableChange& change =
@@ -48,8 +58,7 @@ BeginDraft MakeBeginRequest(const DraftSpec& spec) {
 }
 
 BeginDraft MakeBeginRequest(const Input& input, const PublishOptions& options) {
-  BeginDraft request = RequestWith(options);
-  request.parts = input.tables.empty() ? 0 : 1;
+  BeginDraft request = RequestWith(options, input.tables.empty() ? 0 : 1);
   request.idle_timeout = kFolderIdleTimeout;
   request.diff = options.diff;
   request.is_export = input.is_export;

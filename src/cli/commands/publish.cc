@@ -7,6 +7,7 @@
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
+#include "config/host_name.h"
 #include "input/version_folder.h"
 
 namespace sheaf {
@@ -87,6 +88,7 @@ void AddPublishCommand(Command& parent) {
       .Option("--dry-run", &flags.dry_run,
               "Check the files' headers, say what would change, and change nothing")
       .OnRun([&flags] { return RunPublish(flags); });
+  flags.options.writer = HostName();  // Its next run is the same writer.
   AddPublishFlags(command, flags.options, flags.meta);
   flags.folder.AddTo(command);
 }

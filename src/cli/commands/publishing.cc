@@ -115,6 +115,8 @@ void AddPublishFlags(Command& command, PublishOptions& options, std::vector<std:
       .Option("--hold", &options.hold,
               "Do not make the version current: it is read by number until it is promoted")
       .Option("--base", &options.base, "Fail if a table that this touches has changed since version N")
+      .Option("--writer", &options.writer,
+              "Tells writers apart, each of which must give --base once after a rollback")
       .Option("--lanes", &options.lanes, "Fix the lane count, when replacing every table; 0 for automatic")
       .Option("--like", &options.like,
               "The model whose input new tables are held to; by default the newest whose name differs only "

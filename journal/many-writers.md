@@ -1,0 +1,35 @@
+# Deltas without a base all apply, and each writer answers for itself
+
+2027-01-10
+
+**Problem.** A model tester ran eight writers of different IDs in one table, and 46 to 55% of their deltas were refused: the first to commit won.
+Letting them all in breaks a guard that assumed one publisher. After a rollback a delta must name a base, but the first delta that did so lifted that for everyone.
+
+## Applying them all
+
+A draft was already sealed again when another table's publish came first, and it keeps its model's turn meanwhile. So a delta with no base now conflicts only with what replaces its table, as a rebuild already did.
+Such deltas no longer wait for each other to begin. A long one cannot starve, since it keeps its turn. Any other draft waits only for those that began before it first asked, or a stream with no gap would keep it out.
+
+Each delta that is overtaken is sealed twice. Nothing here was timed.
+
+## Who is a writer
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| The certificate | All writers of a local cluster, and most of one job, share one. |
+| Every delta names a base until the next rebuild | A base conflicts with the other writers, so they would lose their deltas again. |
+| The library remembers its last version, and sends it | No state in the catalog, but the command forgets between runs. |
+| Every writer that has not named a base is refused, even one never seen | The safest. But a job that starts a process for each delta would need a base for ever. |
+| The certificate and a name, which is by default the host for the command and the process for a library | **Chosen.** A model remembers its last 256, at 28 bytes each. Any other is held to the old rule. |
+
+A base counts even if its publish is then refused. Beside several versions a second, the base is stale before the commit, and the writer could otherwise never get back in.
+A writer's own later rebuild of a table stands for a base, as it did. Another's does not, and neither does its own delta to another table.
+
+## Left
+
+- A writer with no name that restarts, or moves to another host, is a new one. It is refused only if nobody has published the table since.
+- A key that is tried again after an abort keeps its first base, so any other delta to its table refuses it. The try may be a dead predecessor's, whose later deltas it would undo.
+- Keys are remembered for 52,000 versions, which is under two hours at eight a second. A day's would add 4 MB to each save of the catalog, so they need a home outside it.
+- The simulation's publishers all have one name, so only `writers_test.cc` and `test_many_writers.py` tell writers apart.

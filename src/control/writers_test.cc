@@ -1,0 +1,114 @@
+#include "control/writers.h"
+
+#include "control/test_cluster.h"
+
+namespace sheaf {
+namespace {
+
+using testing::HasSubstr;
+
+class Writers : public testing::Test, public TestCluster {
+ protected:
+  using TestCluster::Run;
+
+  Writers() : TestCluster(1) {}
+
+  // Version 1 has the tables "a" and "b", and 2 and 3 are deltas to "a".
+  void SetUp() override {
+    ASSERT_THAT(Publish(Replace("whole", {"a", "b"})), IsVersion(1));
+    ASSERT_THAT(Publish(Delta("ann")), IsVersion(2));
+    ASSERT_THAT(Publish(Delta("bob")), IsVersion(3));
+  }
+
+  BeginDraft Delta(const std::string& writer, std::optional<uint64_t> base = {},
+                   const std::string& table = "a") {
+    return {
+        .key = Cat("key ", ++keys_), .base = base, .tables = {{table, ChangeKind::kPatch}}, .writer = writer};
+  }
+  BeginDraft Rebuild(const std::string& writer) {
+    BeginDraft request = Replace(Cat("key ", ++keys_));
+    request.writer = writer;
+    return request;
+  }
+  uint64_t Current() { return GetStatus().version; }
+
+  void ExpectEachToNameABaseOnce() {
+    EXPECT_THAT(Publish(Delta("ann")).status().message(), HasSubstr("--base"));
+    ASSERT_TRUE(Publish(Delta("ann", Current())).ok());
+    ASSERT_TRUE(Publish(Delta("ann")).ok());
+    Elect();
+    EXPECT_THAT(Publish(Delta("bob")).status().message(), HasSubstr("this writer has named no base"));
+    ASSERT_TRUE(Publish(Delta("bob", Current())).ok());
+    EXPECT_TRUE(Publish(Delta("bob")).ok());
+  }
+
+  int keys_ = 0;
+};
+
+TEST_F(Writers, EachNamesABaseOnceAfterARollback) {
+  ASSERT_THAT(Publish(Rollback("back", 2)), IsVersion(4));
+  ExpectEachToNameABaseOnce();
+}
+
+TEST_F(Writers, AndAfterARebuildThatOverwroteADelta) {
+  const DraftRef rebuild = *Write(Rebuild("ann"));
+  ASSERT_THAT(Publish(Delta("bob")), IsVersion(4));
+  ASSERT_THAT(Commit(rebuild), IsVersion(5));
+  ExpectEachToNameABaseOnce();
+}
+
+TEST_F(Writers, AndAfterARecovery) {
+  ASSERT_TRUE(Call<Empty>(kRecover, Recover{.next_version = 1'000'000}).ok());
+  ExpectEachToNameABaseOnce();
+}
+
+TEST_F(Writers, NeitherAnothersRebuildNorItsOwnOtherTableLiftsThat) {
+  ASSERT_THAT(Publish(Rollback("back", 2)), IsVersion(4));
+  ASSERT_THAT(Publish(Rebuild("ann")), IsVersion(5));
+  EXPECT_THAT(Publish(Delta("ann")), IsVersion(6));
+  EXPECT_THAT(Publish(Delta("bob", {}, "b")), IsVersion(7));
+  EXPECT_EQ(Publish(Delta("bob")).status().code(), Code::kConflict);
+}
+
+TEST_F(Writers, ABaseThatWasOvertakenCountsUnlessItIsFromBeforeTheRollback) {
+  ASSERT_THAT(Publish(Rollback("back", 2)), IsVersion(4));
+  ASSERT_THAT(Publish(Delta("ann", 4)), IsVersion(5));
+  EXPECT_EQ(Publish(Delta("bob", 3)).status().code(), Code::kConflict);
+  EXPECT_EQ(Publish(Delta("bob")).status().code(), Code::kConflict);
+  EXPECT_EQ(Publish(Delta("bob", 4)).status().code(), Code::kConflict);
+  EXPECT_THAT(Publish(Delta("bob")), IsVersion(6));
+}
+
+TEST_F(Writers, DeltasWithoutABaseAllApply) {
+  std::vector<DraftRef> drafts;
+  for (int writer = 0; writer < 8; ++writer) {
+    const Result<DraftRef> draft = Write(Delta(Cat(writer)));
+    ASSERT_TRUE(draft.ok()) << draft.status().message();
+    Send(kCommitDraft, CommitDraft{drafts.emplace_back(*draft), true});
+  }
+  std::set<uint64_t> numbers;
+  for (const DraftRef& draft : drafts) numbers.insert(*Commit(draft));
+  EXPECT_THAT(numbers, testing::ElementsAre(4, 5, 6, 7, 8, 9, 10, 11));
+  EXPECT_THAT(Publish(Delta("ann")), IsVersion(12));
+}
+
+TEST_F(Writers, ALongDeltaEndsBesideShortOnesUnlessItNamedABase) {
+  const DraftRef free = *Write(Delta("ann"));
+  const DraftRef based = *Write(Delta("ann", 3));
+  ASSERT_THAT(Publish(Delta("bob")), IsVersion(4));
+  EXPECT_EQ(Commit(based).status().code(), Code::kConflict);
+  EXPECT_THAT(Commit(free), IsVersion(5));
+}
+
+TEST_F(Writers, AnOpenDeltaStillFailsBesideARebuildOrARollback) {
+  const DraftRef before_rollback = *Write(Delta("ann"));
+  ASSERT_THAT(Publish(Rollback("back", 2)), IsVersion(4));
+  EXPECT_EQ(Commit(before_rollback).status().code(), Code::kConflict);
+  ASSERT_THAT(Publish(Delta("ann", 4)), IsVersion(5));
+  const DraftRef before_rebuild = *Write(Delta("ann"));
+  ASSERT_THAT(Publish(Rebuild("bob")), IsVersion(6));
+  EXPECT_EQ(Commit(before_rebuild).status().code(), Code::kConflict);
+}
+
+}  // namespace
+}  // namespace sheaf
