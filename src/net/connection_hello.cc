@@ -117,6 +117,7 @@ void Connection::OnClusterChanged() {
     {
       const std::lock_guard still(self->mutex_);
       if (self->loop_ != loop || !self->socket_.valid()) return;  // one that moves reconsiders on arrival
+      if (!self->open_) return;  // It has gone on to another address, and may be shaking hands.
       if (self->AnnounceChange() && self->changes_judged_ == self->changes_announced_) return;
     }
     self->FailUnless(self->Reconsider());

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <future>
@@ -10,6 +11,7 @@
 #include "net/held_port.h"
 #include "net/rpc_client.h"
 #include "net/server.h"
+#include "pki/certificates.h"
 
 namespace sheaf {
 namespace {
@@ -58,6 +60,48 @@ TEST_F(DiallerTest, TheSecondAddressIsTriedIfTheFirstHasTheWrongRole) {
   Server other(loop_, Security::Insecure({.role = Role::kController}));
   ASSERT_TRUE(other.Listen("127.0.0.1:0").ok());
   EXPECT_TRUE(CallAfter(*SocketAddress::Parse(other.address())).ok());
+}
+
+// A hello that announced it would go in plain text, in the midst of the handshake.
+TEST_F(DiallerTest, LearningTheClustersIdDoesNotSpoilTheHandshakeWithTheSecondAddress) {
+  const TempDir folder;
+  ASSERT_TRUE(MakeClusterCertificates(folder.path()).ok());
+  const auto credentials_of = [&](const char* name) {
+    const CertificateFiles files = CertificateFilesOf(folder.path(), name);
+    return Credentials{.ca = files.ca, .cert = files.cert, .key = files.key};
+  };
+  const Security node = *Security::LoadForServer(credentials_of("node"), Role::kShard, "node");
+  Server first(loop_, *Security::LoadForServer(credentials_of("router"), Role::kRouter, "router"));
+  ASSERT_TRUE(first.Listen("127.0.0.1:0").ok());
+  std::promise<Fd> accepted;
+  const auto second =
+      *Listener::Open(loop_, "127.0.0.1:0", [&](Fd fd) { accepted.set_value(std::move(fd)); });
+  Security reader = *Security::Load(credentials_of("reader"));
+  reader.set_resolver(
+      std::make_shared<Resolver>([both = SocketAddresses{*SocketAddress::Parse(first.address()),
+                                                         *SocketAddress::Parse(second->address())}](
+                                     const std::string&) { return both; }));
+
+  std::promise<Status> outcome;
+  std::shared_ptr<Connection> dialled;
+  loop_.Call([&] {
+    dialled = *Connection::Dial(loop_, "name.test:1", reader,
+                                {.on_close = [&](const Status& why) { outcome.set_value(why); },
+                                 .on_open =
+                                     [&](Connection& opened) {
+                                       opened.Close();
+                                       outcome.set_value({});
+                                     }},
+                                {.expected = AnyOf(Role::kShard)});
+  });
+  Fd socket = accepted.get_future().get();
+  pollfd first_flight{.fd = socket.get(), .events = POLLIN};
+  ASSERT_EQ(poll(&first_flight, 1, kPatience / 1ms), 1);
+  reader.identity().SetFounding(Uid::New(), {});
+  loop_.Call([&] { EXPECT_TRUE(Connection::Accept(loop_, std::move(socket), node, {}).ok()); });
+  const Status status = outcome.get_future().get();
+  EXPECT_TRUE(status.ok()) << status.ToString();
+  loop_.Call([] {});  // The handlers have returned.
 }
 
 TEST_F(DiallerTest, ALookUpThatHangsHoldsUpNeitherOtherCallsNorTheClientsEnd) {
