@@ -80,6 +80,8 @@ RecordKey::RecordKey(const TrafficSecret& secret) : secret_(secret) {
   usable_ = Derive();  // NOLINT(cppcoreguidelines-prefer-member-initializer): it needs the others
 }
 
+RecordKey::~RecordKey() { explicit_bzero(iv_.data(), iv_.size()); }
+
 bool RecordKey::Derive() {
   Aead::Key key{};
   const bool derived = Expand(secret_, "key", key) && Expand(secret_, "iv", iv_) && cipher_.SetKey(key);

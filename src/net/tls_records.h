@@ -35,6 +35,9 @@ class RecordKey {
   static constexpr size_t kHeaderBytes = 5;
 
   explicit RecordKey(const TrafficSecret& secret);
+  RecordKey(const RecordKey&) = delete;
+  RecordKey& operator=(const RecordKey&) = delete;
+  ~RecordKey();
 
   // `inner` is the content, its type and any padding. Writes the record, which is longer by a header and a
   // tag.

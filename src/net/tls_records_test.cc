@@ -2,11 +2,13 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/hmac.h>
 #include <openssl/ssl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <set>
+#include <thread>
 
 #include "base/random.h"
 #include "net/test_records.h"
@@ -17,12 +19,47 @@ namespace {
 using namespace std::string_literals;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::Not;
 
 constexpr char kAlert = 21, kHandshake = 22, kData = 23;
 const std::string kKeyUpdate = "\x18\0\0\1\0"s;
 const std::string kTicket = "\4\0\0\3abc"s;
 
 RecordKey KeyOfThePeerOf(bool is_server) { return RecordKey(TestSettings(is_server).receiving); }
+
+// HKDF-Expand-Label, by other calls than the product's.
+std::string Derived(const TrafficSecret& secret, const std::string& label, char size) {
+  const std::string info = "\0"s + size + static_cast<char>(6 + label.size()) + "tls13 " + label + "\0\1"s;
+  std::string block(secret.bytes.size(), 0);
+  HMAC(EVP_sha256(), secret.bytes.data(), static_cast<int>(secret.bytes.size()),
+       reinterpret_cast<const uint8_t*>(info.data()), info.size(), reinterpret_cast<uint8_t*>(block.data()),
+       nullptr);
+  return block.substr(0, size);
+}
+
+TEST(RecordKey, LeavesNothingOfASecretAfterAnUpdateOrItsEnd) {
+  const auto parts_of = [](const TrafficSecret& secret) {
+    return testing::AnyOf(HasSubstr(std::string(AsText(secret.bytes))), HasSubstr(Derived(secret, "key", 16)),
+                          HasSubstr(Derived(secret, "iv", 12)));
+  };
+  const TrafficSecret first = TestSettings(true).sending;
+  TrafficSecret second;
+  std::ranges::copy(AsBytes(Derived(first, "traffic upd", 32)), second.bytes.begin());
+
+  alignas(RecordKey) std::array<char, sizeof(RecordKey)> room{};
+  const auto contents = [&] {
+    std::string bytes(room.size(), 0);
+    std::copy_n(static_cast<const volatile char*>(room.data()), room.size(), bytes.begin());
+    return bytes;
+  };
+  auto* const key = new (room.data()) RecordKey(first);
+  EXPECT_THAT(contents(), HasSubstr(Derived(first, "iv", 12)));
+  key->Update();
+  EXPECT_THAT(contents(), HasSubstr(Derived(second, "iv", 12)));
+  EXPECT_THAT(contents(), Not(parts_of(first)));
+  std::destroy_at(key);
+  EXPECT_THAT(contents(), Not(parts_of(second)));
+}
 
 TEST(RecordLayer, CarriesEveryFrameAcrossKeyUpdatesHoweverTheStreamIsCut) {
   RecordLayer::Settings settings = TestSettings(false);
@@ -89,6 +126,25 @@ TEST(RecordLayer, AnswersManyRequestsForANewKeyWithOneUpdateBeforeItsNextData) {
   servers.Update();
   EXPECT_EQ(Seal(server.records, "a"), update + SealAnything(servers, "a"s + kData));
   EXPECT_EQ(Seal(server.records, "b"), SealAnything(servers, "b"s + kData));
+}
+
+TEST(RecordLayer, OneThreadSendsWhileAnotherIsAskedForNewKeys) {
+  constexpr size_t kFrames = 500;
+  TestReceiver server(true);
+  std::jthread receiving([&] {
+    RecordKey key = KeyOfThePeerOf(true);
+    for (size_t i = 0; i < kFrames; ++i) {
+      const std::string request = SealAnything(key, "\x18\0\0\1\1"s + kHandshake);
+      key.Update();
+      EXPECT_TRUE(server.Receive(request + SealAnything(key, Framed("call") + kData)).ok());
+    }
+  });
+  TestReceiver client(false);
+  for (size_t i = 0; i < kFrames; ++i)
+    EXPECT_TRUE(client.Receive(Seal(server.records, Framed("reply"))).ok());
+  receiving.join();
+  EXPECT_EQ(server.payloads(), std::vector(kFrames, "call"s));
+  EXPECT_EQ(client.payloads(), std::vector(kFrames, "reply"s));
 }
 
 TEST(RecordLayer, RefusesALongRunOfRecordsWithoutData) {
