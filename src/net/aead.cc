@@ -24,9 +24,11 @@ uint8_t* Raw(std::byte* bytes) { return reinterpret_cast<uint8_t*>(bytes); }
 // Each library's calls. Open() only says whether the text that it has written is authentic.
 
 struct OpenSsl {
-  bool SetKey(const Aead::Key& key) const {
+  // To name the cipher again would look it up again, under a lock that all threads share.
+  bool SetKey(const Aead::Key& key, bool has_cipher) const {
     return !IsOpenSslGone() && (context != nullptr || (context = EVP_CIPHER_CTX_new()) != nullptr) &&
-           EVP_EncryptInit_ex2(context, EVP_aes_128_gcm(), Raw(key.data()), nullptr, nullptr) == 1;
+           EVP_EncryptInit_ex2(context, has_cipher ? nullptr : EVP_aes_128_gcm(), Raw(key.data()), nullptr,
+                               nullptr) == 1;
   }
 
   bool Seal(const Aead::Nonce& nonce, ByteSpan associated, std::span<const ByteSpan> pieces,
@@ -176,7 +178,7 @@ bool Aead::SetKey(const Key& key) {
     return has_key_ = true;
   }
 #endif
-  return has_key_ = OpenSsl{context_}.SetKey(key);
+  return has_key_ = OpenSsl{context_}.SetKey(key, has_key_);
 }
 
 bool Aead::Seal(const Nonce& nonce, ByteSpan associated, std::span<const ByteSpan> pieces, std::byte* to) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <optional>
 #include <vector>
@@ -71,6 +73,35 @@ TEST_P(AeadTest, AgreesWithOpenSslAtEveryLengthOfARecordWholeInPiecesAndInPlace)
     place.resize(text.size());
     ASSERT_TRUE(place == text) << text.size();
   }
+}
+
+// A sanitizer cannot see into the libraries, and a payload may end with its mapping.
+TEST_P(AeadTest, TouchesNoByteBeforeOrAfterItsArguments) {
+  const auto page = static_cast<size_t>(getpagesize());
+  void* const mapping = mmap(nullptr, 7 * page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(mapping, MAP_FAILED);
+  const auto fenced = [&](size_t index) {
+    return std::span(static_cast<std::byte*>(mapping) + (((2 * index) + 1) * page), page);
+  };
+  for (const size_t index : {0, 1, 2})
+    ASSERT_EQ(mprotect(fenced(index).data(), page, PROT_READ | PROT_WRITE), 0);
+
+  for (const bool at_end : {false, true}) {
+    const auto place = [&](size_t index, size_t size) {
+      return at_end ? fenced(index).last(size) : fenced(index).first(size);
+    };
+    for (size_t size = 0; size < 2000; ++size) {
+      const ByteSpan associated = place(0, size % 70);
+      const ByteSpan head = place(0, size % 37);
+      for (const std::vector<ByteSpan>& pieces :
+           {std::vector<ByteSpan>{place(0, head.size() + size)}, {head, place(0, size)}}) {
+        const std::span<std::byte> sealed = place(1, head.size() + size + Aead::kTagBytes);
+        ASSERT_TRUE(aead_.Seal(kNonce, associated, pieces, sealed.data()));
+        ASSERT_TRUE(aead_.Open(kNonce, associated, sealed, place(2, head.size() + size).data())) << size;
+      }
+    }
+  }
+  munmap(mapping, 7 * page);
 }
 
 TEST_P(AeadTest, RefusesAnyChangeToTheTextTagNonceKeyOrAssociatedData) {

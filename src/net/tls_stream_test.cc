@@ -1,5 +1,6 @@
 // Our connections against a peer that uses OpenSSL in the ordinary way, on a socket.
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 #include <poll.h>
@@ -152,6 +153,25 @@ TEST_F(StockTlsTest, AClientThatAsksForShortRecordsGetsThem) {
   const std::string frames = Framed(RandomText(5000), kEcho) + Framed(RandomText(7), kEcho);
   client.Write(frames);
   EXPECT_TRUE(client.Read(frames.size()) == frames);
+}
+
+// The larger call goes beyond the handshake's last read, which thus ends within a record.
+TEST_F(StockTlsTest, WhatComesWithTheHandshakesLastFlightIsServed) {
+  static constexpr auto kCork = [](const SSL* ssl, int on) {
+    EXPECT_EQ(setsockopt(SSL_get_fd(ssl), IPPROTO_TCP, TCP_CORK, &on, sizeof on), 0);
+  };
+  for (const size_t size : {5, 20'000}) {
+    StockPeer client(FilesOf("reader"), Dial());
+    SSL_set_info_callback(client.ssl(), [](const SSL* ssl, int, int) {
+      if (SSL_get_state(ssl) == TLS_ST_CR_FINISHED) kCork(ssl, 1);
+    });
+    const std::string frame = Framed(RandomText(size), kEcho);
+    ASSERT_EQ(SSL_connect(client.ssl()), 1);
+    client.Write(Framed(std::string(AsText(Encode(Hello()))), kHello) + frame);
+    kCork(client.ssl(), 0);
+    EXPECT_EQ(Load<FrameHeader>(AsBytes(client.ReadFrame()).data()).type, kHello);
+    EXPECT_TRUE(client.ReadFrame() == frame) << size;
+  }
 }
 
 // We do not take X448, so that client is asked to begin again.
