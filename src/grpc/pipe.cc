@@ -27,8 +27,8 @@ Status GrpcPipe::Receive(const std::function<Status(std::string_view)>& take) {
   errno = error;
   if (size == 0) return Error(Code::kUnavailable, "the caller closed the connection");
   if (size < 0) return errno == EAGAIN || errno == EINTR ? Status() : SocketError();
-  if (!tls_) return take(AsText(input.Share(0, size)));
-  if (!records_) tls_->Feed(input.Share(0, size));
+  if (!peer_) return take(AsText(input.Share(0, size)));
+  if (tls_) tls_->Feed(input.Share(0, size));
   return DecryptAndAnswer(take);
 }
 
@@ -37,15 +37,18 @@ Status GrpcPipe::OnStep(Handshake::Step step, const std::function<Status(std::st
   const Status flushed = Flush();  // also an alert, which tells the caller why it is refused
   SHEAF_TRY(step.status);
   SHEAF_TRY(flushed);
-  tls_ = std::move(step.tls);
+  if (!step.tls) return {};
+  certificate_ = step.tls->PeerCertificate();
+  peer_ = std::move(step.peer);
   records_ = std::move(step.records);
-  return tls_ ? DecryptAndAnswer(take) : Status();
+  // OpenSSL's copy of the first secrets would outlast every key update.
+  if (!records_) tls_ = std::move(step.tls);
+  return DecryptAndAnswer(take);
 }
 
 Status GrpcPipe::DecryptAndAnswer(const std::function<Status(std::string_view)>& take) {
   const Status decrypted = Decrypt(take);
-  Queue(tls_->TakeOutput());
-  if (records_) Queue(records_->SealAlert());
+  Queue(records_ ? records_->SealAlert() : tls_->TakeOutput());
   const Status flushed = Flush();
   return decrypted.ok() ? flushed : decrypted;
 }

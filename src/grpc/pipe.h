@@ -23,10 +23,10 @@ class GrpcPipe {
 
   const Fd& socket() const { return socket_; }
   // Whether the handshake, if there is one, is done.
-  bool open() const { return !keys_ || tls_; }
+  bool open() const { return !keys_ || peer_; }
   // Once open. Empty if insecure.
-  std::string PeerCertificate() const { return tls_ ? tls_->PeerCertificate() : ""; }
-  std::optional<Grant> peer() const { return tls_ ? std::optional(tls_->peer()) : std::nullopt; }
+  std::string PeerCertificate() const { return certificate_; }
+  std::optional<Grant> peer() const { return peer_; }
 
   // Reads the socket once, and hands over what that brings: until it is open, the handshake's bytes.
   Status Receive(const std::function<Status(std::string_view)>& take);
@@ -45,8 +45,11 @@ class GrpcPipe {
 
   Fd socket_;
   std::shared_ptr<const Keys> keys_;  // those of its handshake
-  std::unique_ptr<TlsStream> tls_;
-  std::unique_ptr<RecordLayer> records_;  // once open, unless the caller speaks TLS 1.2
+  // Once a handshake is done.
+  std::optional<Grant> peer_;
+  std::string certificate_;
+  std::unique_ptr<TlsStream> tls_;        // if the caller speaks TLS 1.2
+  std::unique_ptr<RecordLayer> records_;  // otherwise
   Bytes unsent_;
 };
 
