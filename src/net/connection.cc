@@ -19,8 +19,6 @@ namespace {
 
 constexpr size_t kMaxPiecesPerWrite = 64;
 constexpr size_t kTlsReadBytes = size_t{256} << 10;
-// A system call costs about as much as copying this, and TCP sends no more at once.
-constexpr size_t kMostCorkedBytes = size_t{64} << 10;
 constexpr size_t kHandshakeReadBytes = size_t{16} << 10;
 constexpr MemoryPart kMostUnreadRows{.most_bytes = size_t{128} << 20, .one_in = 16};
 constexpr std::array<std::byte, kFrameAlignment> kPadding{};
@@ -67,8 +65,6 @@ void Connection::Close() {
 }
 
 void Connection::DropSocket() {
-  if (const Buffer last = std::exchange(packed_, {}); last.size() > 0)
-    Offer(std::array<ByteSpan, 1>{last.span()});
   if (std::exchange(watched_, false)) loop_->Unwatch(socket_.get());
   if (handshake_) std::exchange(handshake_, nullptr)->Abandon();
   place_.Release();
@@ -230,7 +226,6 @@ Result<bool> Connection::OpenRecord() try {
   const Result<size_t> size = records_->Open(reader_.Space(room, records_->unopened_bytes()));
   if (!size.ok()) {
     const std::lock_guard lock(mutex_);
-    EmitPacked();
     Emit(records_->SealAlert());
     return size.status();
   }
@@ -354,12 +349,10 @@ void Connection::Transmit(const FrameHeader& header, const Bytes& payload) try {
   const ByteSpan padding =
       std::span(kPadding).first(RoundUp(payload.size(), kFrameAlignment) - payload.size());
   const std::array<ByteSpan, 3> pieces = {head, payload, padding};
-  const bool waits = corks_ > 0 && open_ && header.frame_bytes() < kMostCorkedBytes;
-  if (!waits) EmitPacked();
-  if (records_ || waits) {
-    if (!Pack(pieces, header.frame_bytes())) return Abort();
-    if (!waits || packed_.size() >= kMostCorkedBytes) EmitPacked();
-    return;
+  if (records_) {
+    Buffer sealed(records_->SealedSize(header.frame_bytes()));
+    sealed.Resize(0);  // the room stays
+    return records_->Seal(pieces, sealed) ? Emit(std::move(sealed).Freeze()) : Abort();
   }
   size_t written = Offer(pieces);
   for (const ByteSpan piece : pieces) {
@@ -372,35 +365,6 @@ void Connection::Transmit(const FrameHeader& header, const Bytes& payload) try {
   UpdateEvents();
 } catch (const std::bad_alloc&) {
   Abort();  // part of the frame may have left
-}
-
-bool Connection::Pack(std::span<const ByteSpan> pieces, size_t size) {
-  const size_t before = packed_.size();
-  packed_.Resize(before + (records_ ? records_->SealedSize(size) : size));
-  if (records_) {
-    packed_.Resize(before);  // the room stays
-    return records_->Seal(pieces, packed_);
-  }
-  std::byte* to = packed_.data() + before;
-  for (const ByteSpan piece : pieces) to = std::ranges::copy(piece, to).out;
-  return true;
-}
-
-Connection::Cork::Cork(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {
-  const std::lock_guard lock(connection_->mutex_);
-  ++connection_->corks_;
-}
-
-Connection::Cork::~Cork() {
-  if (!connection_) return;
-  const std::lock_guard lock(connection_->mutex_);
-  --connection_->corks_;
-  try {
-    connection_
-        ->EmitPacked();  // whatever other corks there are, or those of two threads could take turns for ever
-  } catch (const std::bad_alloc&) {
-    connection_->Abort();
-  }
 }
 
 // From any thread. The loop then reads the end of the stream, after whatever the peer still had to say.

@@ -76,19 +76,6 @@ class Connection final : public EventLoop::Watcher,
   void Send(uint16_t type, uint64_t call, const Payload& payload, Code code = Code::kOk,
             bool was_cut_off = false, Reason reason = Reason::kNone);
   void SendError(uint16_t type, uint64_t call, const Status& error, bool was_cut_off = false);
-  // While one lives, small frames from any thread wait, and leave together when any ends: a system call for
-  // each 64 KiB. Keep it for no longer than a turn of the loop. Any thread, but only one at a time for each
-  // Cork.
-  class Cork {
-   public:
-    explicit Cork(std::shared_ptr<Connection> connection);
-    Cork(Cork&&) noexcept = default;
-    Cork& operator=(Cork&&) = delete;
-    ~Cork();
-
-   private:
-    std::shared_ptr<Connection> connection_;
-  };
   Health health() const { return accepted_ ? security_.identity().health() : Health::kServing; }
   size_t unsent_bytes() const { return unsent_bytes_.load(std::memory_order_relaxed); }
   bool is_backlogged() const { return unsent_bytes() > kMaxUnsentBytes; }
@@ -187,8 +174,6 @@ class Connection final : public EventLoop::Watcher,
   void Transmit(const FrameHeader& header, const Bytes& payload);
   size_t Offer(std::span<const ByteSpan> pieces) { return unsent_.empty() ? Write(pieces) : 0; }
   void Emit(const Bytes& bytes);
-  void EmitPacked() { Emit(std::exchange(packed_, {}).Freeze()); }
-  bool Pack(std::span<const ByteSpan> pieces, size_t size);
   void Queue(Bytes bytes);
   void Abort();
   void Flush();
@@ -235,8 +220,6 @@ class Connection final : public EventLoop::Watcher,
   uint32_t events_ = 0;
   std::vector<Outgoing> early_;  // sent before the connection opened
   std::deque<Bytes> unsent_;
-  Buffer packed_;  // as it goes on the wire, after unsent_; only a cork keeps it waiting
-  int corks_ = 0;
   std::atomic<bool> paused_ = false;
   std::atomic<size_t> unsent_bytes_ = 0;
   // Every call touches these, so they lie together.

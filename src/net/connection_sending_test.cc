@@ -1,5 +1,4 @@
-// Frames from several threads, through corks and full sockets.
-#include <gmock/gmock.h>
+// Frames from several threads, through a full socket.
 #include <gtest/gtest.h>
 
 #include <condition_variable>
@@ -60,11 +59,6 @@ class SendingTest : public testing::TestWithParam<bool> {
     EXPECT_TRUE(arrival_.wait_for(lock, kPatience, [&] { return frames_.size() >= count; }));
     return frames_;
   }
-  std::vector<uint64_t> AwaitCalls(size_t count) {
-    std::vector<uint64_t> calls;
-    for (const Frame& frame : Await(count)) calls.push_back(frame.header.call);
-    return calls;
-  }
 
   TempDir folder_;
   std::mutex mutex_;
@@ -77,42 +71,14 @@ class SendingTest : public testing::TestWithParam<bool> {
 };
 INSTANTIATE_TEST_SUITE_P(PlainAndTls, SendingTest, testing::Bool());
 
-TEST_P(SendingTest, CorkedFramesWaitAndThenArriveInOneRead) {
-  {
-    const Connection::Cork cork(sender_);
-    for (const uint64_t call : {1, 2, 3}) sender_->Send(kNote, call, Filled(1001, call));
-    Dial()->Send(kNote, 0, {});
-    EXPECT_THAT(AwaitCalls(1), testing::ElementsAre(0));
-  }
-  ASSERT_THAT(AwaitCalls(4), testing::ElementsAre(0, 1, 2, 3));
-  EXPECT_EQ(Await(4)[1].arrived, Await(4)[3].arrived);
-}
-
-TEST_P(SendingTest, ACorkHoldsLittleAndLosesNothingToALargeFrameOrAClose) {
-  const Connection::Cork cork(sender_);
-  sender_->Send(kNote, 1, Filled(40'000, 1));
-  sender_->Send(kNote, 2, Filled(40'000, 2));
-  EXPECT_THAT(AwaitCalls(2), testing::ElementsAre(1, 2));
-  sender_->Send(kNote, 3, {});
-  sender_->Send(kNote, 4, Filled(100'000, 4));
-  EXPECT_THAT(AwaitCalls(4), testing::ElementsAre(1, 2, 3, 4));
-  sender_->Send(kNote, 5, {});
-  sending_.Call([&] { sender_->Close(); });
-  EXPECT_THAT(AwaitCalls(5), testing::ElementsAre(1, 2, 3, 4, 5));
-}
-
 // With TLS, a nonce out of turn would fail its record.
-TEST_P(SendingTest, EachThreadsFramesArriveInOrderThroughCorksAndAFullSocket) {
+TEST_P(SendingTest, EachThreadsFramesArriveInOrderThroughAFullSocket) {
   constexpr uint64_t kThreads = 4;
   constexpr uint64_t kEach = 300;
   const auto size_of = [](uint64_t call) { return Random(call).Below(call % 7 == 0 ? 300'000 : 20'000); };
   const auto send = [&](uint64_t thread) {
-    std::optional<Connection::Cork> cork;
-    for (uint64_t call = thread * kEach; call < (thread + 1) * kEach; ++call) {
-      if (call % 10 == 0) cork.emplace(sender_);
-      if (call % 10 == 4) cork.reset();
+    for (uint64_t call = thread * kEach; call < (thread + 1) * kEach; ++call)
       sender_->Send(kNote, call, Filled(size_of(call), call));
-    }
   };
   receiving_.Call([&] {  // it reads nothing meanwhile
     std::vector<std::jthread> threads;
