@@ -18,7 +18,7 @@ The secrets still come from `SSL_CTX_set_keylog_callback`, which is documented, 
   The two directions share one flag, so reading no longer takes the connection's mutex.
 - **OpenSSL's state is freed** after the handshake. An idle connection's two ends hold 10.8 KB of heap, where they held 45.6; plain text holds 4.7 (`experiments/tls/exchange.cc`).
 - **The gRPC door** uses the same records with TLS 1.3, so the provider that lent OpenSSL a quicker cipher is gone. It was not timed again.
-- **A cork** gathers a connection's small frames for one system call. Each is sealed at once, so the order of nonces is that of the bytes. It was not timed, since nothing used it yet.
+- **A cork** gathered a connection's small frames for one system call. It was never timed or used, and is deleted: the new read path sends one frame to a peer in nearly every turn.
 
 | Rule | How it is kept |
 |---|---|
@@ -82,3 +82,35 @@ The rest is a few first touches of cold lines, at about 0.6 us each in these vir
 - We expected sealing truly in place to matter, since it spares the node 24 KB of cold writes a call. It gained nothing that we could measure.
 - We thought one call of the cipher on a joined copy would beat five on the pieces. It lost.
 - An earlier entry found intel-ipsec-mb's AVX2 code no quicker than OpenSSL's, and so did not use it. That was a warm loop. Cold, it saves 111 us a request.
+
+## Review
+
+By a model that did not write the code, line by line against RFC 8446: the cipher, the records, `TlsStream`, `Connection`, the handshake thread and the gRPC door.
+It found no repeated nonce, no byte used before its tag, and no fault in padding, inner types, size limits, alerts, key updates or the cap on empty records.
+The frame's checksum is still checked. A send that runs out of memory or fails shuts the socket down, so nothing follows a gap.
+
+| Defect | Fix; each test failed without it |
+|---|---|
+| A dial that one of a name's addresses had refused still observed the identity. If the cluster's ID was learned during the next handshake, a hello left **in plain text**, and the dial failed as if it had met a client. It predates these records. | Only an open connection announces a change. `dialler_test.cc` |
+| The gRPC door kept OpenSSL's state, and so the first secrets, through every key update. | It keeps only the grant and the certificate, unless the caller speaks TLS 1.2. `arrival_test.cc` |
+| A key's IV was not wiped. | `tls_records_test.cc` searches the object's memory after an update and after its end. |
+
+With OpenSSL's cipher, each change of key also looked the cipher up again, which datagrams do for each sender. That is now done once; it was not timed.
+
+| The four ways of testing | Done? |
+|---|---|
+| Stock OpenSSL in both roles | Yes. Nothing had covered data that comes with the handshake's last flight, or the door's TLS in C++; both now are. Our own update at 2^23 records meets only our own code, but it is the same code that answers a request. |
+| A peer that breaks each rule | Yes. It seals with our own `RecordKey`, so the key schedule rests on the stock peer, and now on a second derivation by HMAC. |
+| Cipher against cipher | Yes, at every length, for the libraries that the machine has. Without intel-ipsec-mb it compares OpenSSL with itself. New: guard pages round the arguments, since no sanitizer sees into assembly. |
+| A fuzzer that holds the keys | It exists, checks what arrives, and is in CI's fuzz stage. The review read it and did not run it, nor 0.2.0's programs. |
+
+- **Threads.** Under TSan, 61 tests of records, stock peers, transports, dials and handshakes gave no report. A new one sends while another thread is asked for new keys.
+  One more died, since it starts a thread after `fork()`: its guard named a macro that clang does not define.
+- **Without intel-ipsec-mb.** With an empty file in the library's place, the cipher is OpenSSL's AES-128-GCM, and 53 tests of those kinds pass. CI has the library, so it runs whole connections only with that. Building on x86-64 needs its header.
+
+Left as they are:
+
+- We send no `close_notify`, which the standard asks for. Frames carry their length, so a cut is never taken for an end.
+- The cap is on records in a row. A peer with a certificate can put one byte of data between each 32 key updates, and so fill a read with about 9,000 of them.
+- A forked child's `Send` seals nothing, but shuts down the socket that it shares with its parent. No public call reaches that, since a child's client refuses all work. `_Fork()` and a raw `clone()` go unnoticed.
+- intel-ipsec-mb's state for one message stays on the stack. It holds no key.
