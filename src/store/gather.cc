@@ -105,6 +105,8 @@ class Window {
 
  private:
   static constexpr bool kHasAvx2 = kLoop >= GatherLoop::kAvx2;
+  // From here on a call for the CRC pays. Without AVX-512, the CRCs of shorter rows overlap well enough.
+  static constexpr size_t kLongRowBytes = kLoop == GatherLoop::kAvx512 ? kLongCrcBytes : 2 * kLongCrcBytes;
 
   struct Doubt {
     size_t position;
@@ -154,19 +156,27 @@ class Window {
       for (size_t i = found; i < to_find; ++i) FindSlot(i, ids[i]);
       if (!sound_) break;
       for (; asked < to_ask; ++asked) Prefetch<Cache::kFirst>(buckets_[asked]);
-      for (; found < to_find; ++found) PrefetchSlot<Cache::kFirst>(slots_[found], RowBytes(found));
       Doubt* const first_doubt = doubts_.data() + doubt_count_;
       Doubt* end = first_doubt;
-      for (; delivered < to_deliver; ++delivered) {
-        const std::byte* const slot = slots_[delivered];
-        const size_t bytes = RowBytes(delivered);
-        if (IdIn(slot) == ids[delivered]) [[likely]] {
+      const auto fetch_slot = [&](size_t i) __attribute__((always_inline)) {
+        PrefetchSlot<Cache::kFirst>(slots_[i], RowBytes(i));
+      };
+      const auto deliver = [&](size_t i) __attribute__((always_inline)) {
+        const std::byte* const slot = slots_[i];
+        const size_t bytes = RowBytes(i);
+        if (IdIn(slot) == ids[i]) [[likely]] {
           Vouch(CopyAndCheck(rows, slot, bytes));
         } else {
-          *end++ = {delivered, rows};
+          *end++ = {i, rows};
         }
         rows += bytes;
+      };
+      for (; pace.is_even && found < to_find && delivered < to_deliver; ++found, ++delivered) {
+        fetch_slot(found);
+        deliver(delivered);
       }
+      for (; found < to_find; ++found) fetch_slot(found);
+      for (; delivered < to_deliver; ++delivered) deliver(delivered);
       for (const Doubt doubt : std::span(first_doubt, end)) Pursue(doubt, statuses);
     }
     return rows;
@@ -243,7 +253,7 @@ class Window {
   [[gnu::always_inline]] static bool CopyAndCheck(std::byte* to, const std::byte* slot, size_t bytes) {
     const std::byte* const row = RowIn(slot);
 #ifdef __x86_64__
-    if (kHasAvx2 && bytes < kLongCrcBytes) {
+    if (kHasAvx2 && bytes < kLongRowBytes) {
       uint64_t crc = kRowCheckStart;
       AddToCrc32c<uint64_t>(crc, slot);
       size_t at = 0;

@@ -18,10 +18,11 @@ struct Pace {
 
   uint8_t burst;
   uint8_t lag;
+  bool is_even = false;  // Slots are asked for one at a time, between the copies of earlier rows.
 
   bool operator==(const Pace&) const = default;
 };
-inline constexpr std::array<Pace, 4> kPaces{{{4, 8}, {8, 16}, {16, 32}, {64, 64}}};
+inline constexpr std::array<Pace, 5> kPaces{{{4, 8}, {8, 16}, {16, 32}, {64, 64}, {8, 16, true}}};
 
 // Each round of calls begins with a trial of all paces, and goes on with the one of the lowest median.
 class PaceChooser {
