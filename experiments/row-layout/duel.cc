@@ -12,13 +12,15 @@
 #include "store/snapshot_editor.h"
 
 using namespace sheaf;
-// Both take TableViews, and each pace's burst and lag.
+// Both take TableViews, and each pace's burst and lag. 128 more in a new one's burst makes it even.
 #define SIDE(name)                                                                           \
   void* name##Make(const void* views, size_t count, int loop);                               \
   bool name##Gather(void* gatherer, const void* sections, size_t count, const uint64_t* ids, \
                     size_t id_count, std::byte* rows, void* statuses, uint8_t burst, uint8_t lag);
 SIDE(Old)
-SIDE(New) SIDE(OldNarrow) SIDE(NewNarrow)
+SIDE(New)
+SIDE(OldNarrow)
+SIDE(NewNarrow)
 
     struct Side {
   const char* name;
@@ -28,11 +30,11 @@ SIDE(New) SIDE(OldNarrow) SIDE(NewNarrow)
   std::vector<std::array<uint8_t, 2>> paces;
 };
 const std::vector<std::array<uint8_t, 2>> kOld = {{0, 32}, {4, 8}, {8, 16}, {16, 32}};
-const std::vector<std::array<uint8_t, 2>> kNew = {{4, 8}, {8, 16}, {16, 32}, {64, 64}};
-const std::vector<Side> kSides = {{"old", OldMake, OldGather, 3, kOld},
-                                  {"new", NewMake, NewGather, 3, kNew},
-                                  {"old AVX2", OldNarrowMake, OldNarrowGather, 2, kOld},
-                                  {"new AVX2", NewNarrowMake, NewNarrowGather, 2, kNew}};
+const std::vector<std::array<uint8_t, 2>> kNew = {{4, 8}, {8, 16}, {16, 32}, {64, 64}, {128 + 8, 16}};
+std::vector<Side> kSides = {{"old", OldMake, OldGather, 3, kOld},
+                            {"new", NewMake, NewGather, 3, kNew},
+                            {"old AVX2", OldNarrowMake, OldNarrowGather, 2, kOld},
+                            {"new AVX2", NewNarrowMake, NewNarrowGather, 2, kNew}};
 
 struct Shard {
   std::vector<Snapshot::Handle> snapshots;
@@ -128,12 +130,24 @@ void Run(size_t threads, size_t shard_count, size_t rounds, const char* shape) {
     for (auto& of : times) sorted.insert(sorted.end(), of[variant].begin(), of[variant].end());
     std::ranges::sort(sorted);
     const bool starts = variant == 0 || variants[variant - 1].first != variants[variant].first;
-    printf("%s %.1f", starts ? " |" : "", sorted[sorted.size() / 2]);
+    printf(getenv("STEPS") ? "%s %.0f" : "%s %.1f", starts ? " |" : "", sorted[sorted.size() / 2]);
   }
   puts(""), fflush(stdout);
 }
 
 int main(int count, char** words) {
+  if (!__builtin_cpu_supports("avx512bw") || getenv("NARROW"))
+    kSides.erase(kSides.begin(), kSides.begin() + 2);
+  else if (getenv("WIDE"))
+    kSides.resize(2);
+  // For steps.patch, which takes its variant from a pace's low bits.
+  for (Side& side : kSides) {
+    if (!getenv("STEPS") || side.name[0] != 'n') continue;
+    for (const auto [burst, lag] : std::exchange(side.paces, {})) {
+      for (int knob = 0; knob < 7; ++knob)
+        side.paces.push_back({uint8_t(burst + (knob >> 1 & 1)), uint8_t(lag + (knob & 1) + (knob >> 2) * 2)});
+    }
+  }
   for (const Side& side : kSides) {
     printf("| %s:", side.name);
     for (const auto [burst, lag] : side.paces) printf(" %d/%d", burst, lag);

@@ -27,7 +27,7 @@ bool NAMED(SIDE, Gather)(void* gatherer, const void* sections, size_t count, con
     if constexpr (std::is_enum_v<P>)
       return P(burst);
     else
-      return P{burst, lag};
+      return P{uint8_t(burst & 127), lag, burst > 127};
   }();
   return ((Gatherer*)gatherer)
       ->Gather({(const CallSection*)sections, count}, {ids, id_count}, rows, (RowStatus*)statuses, pace);
