@@ -46,7 +46,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands for shard nodes |
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/engine/lookup_queue.h` | Stands |
 | [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Open |
-| [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | Stands |
+| [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | Stands, with [other paces](rows-stay-packed.md) |
 | [earlier-figures](earlier-figures.md) | 2027-01-09 | The rates of earlier commits, with a busy client and overload. | `bench/results` | Replaced |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/engine/worker.h` | Stands |
 | [a-rankers-cold-memory](a-rankers-cold-memory.md) | 2027-01-09 | The output is fetched ahead, and a caller borrows the worker's buffers. | `src/batch/row_copier.h`, `src/base/bytes.h` | Stands |
@@ -66,8 +66,10 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [quantised-rows](quantised-rows.md) | 2027-01-08 | PyTorch's packed rows are element types, round as they do there, and are never guessed. | `src/batch/lanes.h`, `src/input/quantised.h` | Stands |
 | [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands; for the records, see [sealed-records](sealed-records.md) |
 | [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Replaced by [sealed-records](sealed-records.md) |
+| [a-calls-cold-hops](a-calls-cold-hops.md) | 2027-01-10 | A node waits for fewer cache misses before its gather. | `src/shard/read_path.cc` | Stands |
 | [sealed-records](sealed-records.md) | 2027-01-10 | OpenSSL shakes hands, and Sheaf seals the records. | `src/net` | Stands |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
+| [level-5](level-5.md) | 2027-01-10 | Only 0.2.0's level is still admitted, and calls and replies grow without it noticing. | `src/model/identity.h` | Stands |
 | [in-a-memory-cgroup](in-a-memory-cgroup.md) | 2027-01-09 | Peaks of nodes and routers in a real container, with many tables and models. | `src/base/memory_ledger.h` | Stands |
 | [memory-limits](memory-limits.md) | 2027-01-09 | What grows quickly is counted first, and the rest is measured. | `src/base/memory_ledger.h` | Stands |
 | [ending-grpc-connections](ending-grpc-connections.md) | 2027-01-09 | A router gives notice, when it stops and, behind its last answer, when another has started. | `src/grpc/connection.h` | Stands |
@@ -132,6 +134,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-crc-for-each-row](a-crc-for-each-row.md) | 2027-01-08 | A row in memory has a CRC, in place of its parity bit. | `src/store/slot.h` | Stands |
 | [paged-layout](paged-layout.md) | 2027-01-07 | Versions share rows and index pages. | `src/store` | Stands, with [a smaller index](a-small-index.md) |
 | [a-small-index](a-small-index.md) | 2027-01-07 | An index entry has 32 bits. | `src/store/table_view.h` | Stands |
+| [rows-stay-packed](rows-stay-packed.md) | 2027-01-10 | No other layout of rows wins through deltas, so the gather's loop gets shorter. | `src/store/gather.cc`, `experiments/row-layout` | Stands |
 | [private-index-seeds](private-index-seeds.md) | 2027-01-07 | Index hashes are private to a process. | `src/store`, `src/base/perfect_hash.h` | Stands |
 | [sweeping-the-disk](sweeping-the-disk.md) | 2027-01-07 | Compaction copies only live records. | `src/store/sweep.h` | Stands |
 | [setting-copies-aside](setting-copies-aside.md) | 2027-01-07 | A copy that cannot be read is kept. | `src/store/set_aside.h` | Stands |
