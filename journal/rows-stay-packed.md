@@ -72,7 +72,7 @@ So 256 B rows gain nothing without AVX-512. The runs in a cluster were all overl
 
 ## What failed
 
-- **Other prefetches** (`prefetches.patch`, one run on Zen 5): first lines before the others, into the second-level cache, as not to be kept, and the reply ahead. All were within 6% at 64 B, and 8 to 34% worse at 256 B.
+- **Other prefetches** (`prefetches.patch`, one run on Zen 5): first lines before the others, into the second-level cache, as not to be kept, and the reply ahead. All were within 7% at 64 B, and at least 8% worse than the best pace at 256 B.
 - **Checking a burst after copying it** (`steps.patch`). The bound with no check is 12 ns faster though a warm CRC takes 3, so we guessed that the CRC's chain kept misses from overlapping. On Zen 3 the best of it equalled the best without.
 - **The void figures.** On Zen 3, 256 B rows took twice as long as before. The duel compiles the gather with its CRC, so GCC left out the `vzeroupper` between them, which the product has.
   We take that for the cause, since the cluster showed no such loss. Rows below 384 B no longer make that call, but **the finished loop was not timed on Zen 3 at 256 B.**
