@@ -112,7 +112,7 @@ void Call::MoveOn(Time now) {
 
 // While lookups are held back, a hedge would only take the place of one.
 bool Call::PayForHedge(Time now) {
-  return DecodeShare(flight_.share_sent()) == 1 &&
+  return DecodeShare(flight_.share_sent()) == 1 && !flight_.context().pacing.HasWindow(now) &&
          flight_.context().hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now);
 }
 
@@ -171,6 +171,7 @@ void Call::SendTo(uint32_t slot, Time now) {
     const Contacts::Contact& contact = context.contacts[peer];
     if (!contact.attempts.empty() && contact.attempts.back().sent == now)
       wait_.bytes += contact.attempts.back().bytes;
+    wait_.usual = contact.usual;
     wait_.queue = contact.queue;
     context.contacts.Send(peer,
                           {.asker = this,

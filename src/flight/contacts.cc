@@ -209,8 +209,11 @@ void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, co
     contact.has_lapsed = false;
     if (contact.said == Health::kServing) contact.probes.Reset();
   }
-  if (attempt.asker != nullptr)
-    hedging_.OnAnswered(contact.kind, attempt.bytes, std::min(latency, 2 * (attempt.late_at - attempt.sent)));
+  if (attempt.asker == nullptr) return;
+  // Only step by step, so that one pause does not make it seem busy.
+  const Duration sample = std::min(latency, (4 * contact.usual) + tuning::kSoonestHedge);
+  contact.usual += (sample - contact.usual) / (sample > contact.usual ? 2 : 8);
+  hedging_.OnAnswered(contact.kind, attempt.bytes, std::min(latency, 2 * (attempt.late_at - attempt.sent)));
 }
 
 void Contacts::LearnOfLoad(Contact& contact, const Attempt& attempt, const ShardReplyHeader& header,

@@ -20,6 +20,7 @@ class Hedging {
     Time sent;
     Time wanted_by;
     Time half_answered_at = kNever;  // of its flight's other calls
+    Duration usual{};                // for the server's calls, lately
     Duration queue{};                // as the server last said
   };
 
@@ -32,14 +33,17 @@ class Hedging {
   }
 
   // While there is still time for the hedge to be answered, but not so early that an ordinary call is hedged.
-  // If most of a flight's calls are late, the cause is likely shared.
+  // If most of a flight's calls are late, the cause is likely shared. A server that is only busy says so, or
+  // has been slow for a while, and leaving it would only lengthen the others' queues.
   Time DueAt(const Wait& wait) const {
     const Duration left = wait.wanted_by - wait.sent;
     const Duration ordinary = Of(wait.kind).latency.MeanOf(wait.bytes) * 3 / 2;
     const Duration delay =
         std::min(LateAfter(wait.kind, wait.bytes), std::max({tuning::kSoonestHedge, left * 2 / 5, ordinary}));
     const int factor = wait.half_answered_at == kNever ? 2 : 1;
-    return wait.sent + std::min((factor * delay) + (wait.queue * 3 / 2), tuning::kSilence / 2);
+    const Duration soonest = std::max(factor * delay, left / tuning::kTimePerHedge) + (wait.queue * 3 / 2);
+    const Duration if_busy = std::min((2 * wait.usual) + (wait.queue * 3 / 2), left * 3 / 4);
+    return wait.sent + std::max(std::min(soonest, tuning::kSilence / 2), if_busy);
   }
 
   // For a call that is one of `burst` made together. Thousands of readers may spend all their hedges at once,

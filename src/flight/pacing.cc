@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "flight/tuning.h"
 
@@ -62,24 +63,34 @@ void Pacing::Judge(Time sent, Duration latency, Duration time, Time now) {
     return;
   last_latency_ = std::min(latency, time);
   if (!typical_) typical_ = last_latency_;
-  if (latency < (has_window ? *typical_ : time)) *typical_ += (latency - *typical_) / tuning::kLatencyMemory;
+  if (latency < (has_window ? *typical_ : time))
+    *typical_ +=
+        (latency - *typical_) / (latency > *typical_ ? tuning::kSlowerMemory : tuning::kFasterMemory);
 
   if (2 * latency < std::min(*typical_, time) + time) {
     window_ += window_ < 1 ? tuning::kWindowGrowth / 4 : tuning::kWindowGrowth;
     slow_rounds_ = 0;
+    // A shard that this flight did not need is seldom heard from, and speaks for few lookups.
+    for (Share& share : shares_) {
+      if (share.heard_at < sent) share.advice.share = EncodeShare(2 * DecodeShare(share.advice.share));
+    }
     return;
   }
+  if (latency >= time) missed_at_ = now;
   if (sent < last_slow_at_) return;
-  last_slow_at_ = now;
+  const bool has_missed = missed_at_ > std::exchange(last_slow_at_, now);
   slow_for_ = time;
   if (slow_rounds_++ == 0) first_slow_at_ = now;
   if (!has_window) {
-    if (latency < time || slow_rounds_ < tuning::kSlowRounds || now - first_slow_at_ < tuning::kLongestBurst)
+    if (!has_missed || slow_rounds_ < tuning::kSlowRounds || now - first_slow_at_ < tuning::kLongestBurst)
       return;
     window_ = HUGE_VAL;
   }
-  window_ = std::max(tuning::kLeastShare,
-                     std::min(window_, static_cast<double>(in_flight_ + 2)) * tuning::kWindowCut);
+  // A wide window would take too many rounds to close gently, and a narrow one too long to open again.
+  window_ = std::min(window_, static_cast<double>(in_flight_ + 2));
+  const double hard_cut = std::max(window_ * tuning::kCutAfterMiss, tuning::kNarrowWindow);
+  window_ =
+      std::max(tuning::kLeastShare, std::min(window_ * tuning::kWindowCut, has_missed ? hard_cut : window_));
   cut_at_ = now;
 }
 

@@ -43,6 +43,7 @@ class Pacing {
   Advice LeastAdvice(Time now) const;
   // Whether to send a lookup that has `time`.
   bool Admits(Duration time, Time now);
+  bool HasWindow(Time now) const;
 
  private:
   struct Share {
@@ -56,7 +57,6 @@ class Pacing {
 
   void Keep(uint32_t shard, const Advice& advice, Time now);
   void Judge(Time sent, Duration latency, Duration time, Time now);
-  bool HasWindow(Time now) const;
 
   std::vector<Share> shares_;  // those below one
 
@@ -67,6 +67,7 @@ class Pacing {
   uint32_t slow_rounds_ = 0;
   Time first_slow_at_;
   Time last_slow_at_;
+  Time missed_at_;
   Duration slow_for_{};  // that flight's time
   double window_ = 0;
   Time cut_at_ = Time::min();

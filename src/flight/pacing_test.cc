@@ -55,6 +55,13 @@ TEST_F(PacingTest, AShareThatIsNotHeardAgainWearsOff) {
   EXPECT_NEAR(pacing_.ShareFor(kTime, now_ + 1s), 1, 0.01);
 }
 
+TEST_F(PacingTest, SoDoesThatOfAShardWhichPromptFlightsDoWithout) {
+  pacing_.Hear(0, AdviceOf(0.25), now_);
+  now_ += 1ms;
+  Answer(1ms);
+  EXPECT_NEAR(pacing_.ShareFor(kTime, now_), 0.5, 0.01);
+}
+
 TEST_F(PacingTest, AReaderThatSeldomAsksKeepsItsShareForLonger) {
   pacing_.Hear(0, AdviceOf(0.25), now_);
   EXPECT_NEAR(pacing_.ShareFor(kTime, now_ + 1s), 0.25, 0.01);

@@ -57,6 +57,8 @@ inline constexpr int kTimePerHandOver = 8;
 // Hedges
 
 inline constexpr Duration kSoonestHedge = 2ms;
+// Nor is a call hedged before one part in so many of its time: near the peak, needless hedges tip it over.
+inline constexpr int kTimePerHedge = 8;
 inline constexpr int kLateDeviations = 4;
 inline constexpr double kHedgesPerCall = 0.03;
 inline constexpr double kSpareHedges = 5;
@@ -90,9 +92,13 @@ inline constexpr int kAmpleTime = 4;
 inline constexpr uint32_t kSlowRounds = 2;
 inline constexpr Duration kLongestBurst = 100ms;
 inline constexpr double kWindowCut = 0.8;     // for each slow round
+inline constexpr double kCutAfterMiss = 0.5;  // or for one in which a reply came too late
+inline constexpr double kNarrowWindow = 3;    // but only down to this
 inline constexpr double kWindowGrowth = 0.2;  // for each flight that is not slow
 inline constexpr Duration kWindowLasts = 1s;  // after its last cut
-inline constexpr int kLatencyMemory = 64;     // flights
+// In flights. A queue that builds up slowly must not pass for the typical latency.
+inline constexpr int kFasterMemory = 64;
+inline constexpr int kSlowerMemory = 1024;
 
 // Admission
 
