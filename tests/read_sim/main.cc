@@ -20,6 +20,7 @@ struct Flags {
   uint32_t router_lag_us = 0;
   uint32_t wake_us = 0;
   uint32_t call_us = 0;
+  uint32_t ramp_ms = 0;
   bool shows_course = false;
   uint32_t stall_ms = 200;
   uint32_t shards = 0;
@@ -48,6 +49,7 @@ Status Run(const Flags& flags) {
   scenario.router_lag = flags.router_lag_us * 1us;
   scenario.wake_work = flags.wake_us * 1us;
   scenario.call_work = flags.call_us * 1us;
+  scenario.ramp = flags.ramp_ms * 1ms;
   scenario.stall = flags.stall_ms * 1ms;
   if (flags.shards != 0) scenario.plan = {.shards = flags.shards};
   scenario.link_bytes_per_s = flags.link_gbit * 1e9 / 8;
@@ -105,6 +107,7 @@ int main(int argc, char** argv) {
       .Option("--surge", &flags.scenario.surge, "How many times the load a surge is")
       .Option("--deadline-ms", &flags.deadline_ms, "Of each lookup")
       .Option("--length-ms", &flags.length_ms, "Of the run, in simulated time")
+      .Option("--ramp-ms", &flags.ramp_ms, "Before the run, in which the load rises")
       .Option("--round-trip-us", &flags.round_trip_us, "Between any two machines")
       .Option("--loss", &flags.scenario.packet_loss, "The share of packets lost")
       .Option("--link-gbit", &flags.link_gbit, "What each server's machine can send; 0 for any amount")

@@ -179,18 +179,6 @@ class Run {
   std::map<int64_t, Tenth> tenths_;  // of a second
 };
 
-// With 99% on time, searching upward from `passed` by `factor`, and then in steps down to `least_factor`.
-double HighestRate(Scenario scenario, double passed, double factor, double least_factor) {
-  for (bool has_failed = false; factor > least_factor;) {
-    scenario.rate = passed * factor;
-    const bool passes = Simulate(scenario).on_time_share >= 0.99;
-    if (passes) passed = scenario.rate;
-    has_failed |= !passes;
-    if (has_failed) factor = std::sqrt(factor);
-  }
-  return passed;
-}
-
 }  // namespace
 
 Outcome Simulate(const Scenario& scenario) { return Run(scenario).Finish(); }
@@ -199,13 +187,14 @@ double FindCapacity(Scenario scenario) {
   scenario.deadline = 12ms;
   scenario.length = 400ms;
   if (scenario.trouble != Trouble::kGusty) scenario.trouble = Trouble::kNone;
-  return HighestRate(scenario, 1000, 2, 1.02);
-}
-
-double FindPeak(Scenario scenario) {
-  const double capacity = FindCapacity(scenario);
-  scenario.length = 2s;
-  return HighestRate(scenario, capacity * 0.95, 1.12, 1.01);
+  double passed = 1000;
+  for (double factor = 2; factor > 1.02;) {
+    scenario.rate = passed * factor;
+    const bool passes = Simulate(scenario).on_time_share >= 0.99;
+    if (passes) passed = scenario.rate;
+    if (!passes || factor < 2) factor = std::sqrt(factor);
+  }
+  return passed;
 }
 
 }  // namespace sheaf::read_sim

@@ -96,7 +96,5 @@ Outcome Simulate(const Scenario& scenario);
 
 // The highest steady rate at which 99% are on time at 12 ms with no trouble, to within 3%.
 double FindCapacity(Scenario scenario);
-// The same over 2 s, at the scenario's own deadline, and to within 1.5%.
-double FindPeak(Scenario scenario);
 
 }  // namespace sheaf::read_sim
