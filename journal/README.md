@@ -75,7 +75,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [ending-grpc-connections](ending-grpc-connections.md) | 2027-01-09 | A router gives notice, when it stops and, behind its last answer, when another has started. | `src/grpc/connection.h` | Stands |
 | [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | `src/engine/path_chooser.h` | Replaced by [the mixed path](one-read-call.md) |
-| [holding-back](holding-back.md) | 2027-01-08 | Clients hold back only for lasting overload, and judge calls by their size. | `src/calls/throttle.h` | Stands |
+| [holding-back](holding-back.md) | 2027-01-08 | Clients hold back only for lasting overload, and judge calls by their size. | `src/calls/throttle.h` | Superseded by [overload-rules](overload-rules.md) |
+| [overload-rules](overload-rules.md) | 2027-01-10 | Readers send the share that servers ask for, bound what they have in flight, and hedge away from no busy server. | `src/flight/pacing.h` | Stands |
 | [few-large-nodes](few-large-nodes.md) | 2027-01-08 | Queues put hedges off, and readers leave a crowded replica by chance. | `src/calls/peer_queue.h` | Stands |
 | [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | `src/calls` | Rules replaced by [the read policy](read-policy.md) |
 | [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | `src/engine/lookup_queue.h` | Revised by [the read policy](read-policy.md) |
