@@ -84,7 +84,7 @@ and takes the rest. With the real code, at 95% of the peak, one run each:
 | And to twice the server's own usual latency | 100 | 100 | 97.1 | 78.7 |
 | Or never before an eighth of the time | 99.9 | 80.4 | 89.2 | 100 |
 
-It has both. Letting either also delay a server's being avoided gained nothing that the cases agreed on.
+It has both, with the eighth capped at 20 ms, so that a patient lookup does not sit out a pause. Letting either also delay a server's being avoided gained nothing that the cases agreed on.
 
 ## Leaving a crowded replica
 
@@ -122,6 +122,17 @@ With the real code, 2,000 rankers that overload one router went from 6% on time 
 | With a deadline of 1 s, a window took ten rounds to close, and a growing queue passed for the typical latency | Halve a wide one after a miss; learn slower latencies slowly | Capped links through routers: 54% to 134 of their capacity at 12 ms |
 | The share of a shard that few lookups need outlasts the overload | Each prompt flight that did not hear from it doubles it | On time in the 2 s after a spike, at 60 x 3: 87% to 92 |
 
+With the real code and all the remedies, one seed each. The spikes last 6 s, and the peaks are fixed near each fleet's capacity.
+
+| Fleet | % on time at 95% of the peak; at 60% in pauses; without a zone | Goodput at twice; four times | Recovery, s |
+|---|---|---|---|
+| Own machines | 100; 100; 100 | 100; 100 | 0.3 |
+| With routers | 100; 100; 100 | 99; 93 | 0.3 |
+| 15 lookups/s each, 100 ms | 100; 100; 100 | 100; 97 | 0.8 |
+| Full links | 100; 99.99; 100 | 101; 94 | 0.3 |
+| A hot shard | **96.7**; 99.99; 99.99 | 101; 100 | 0.2 |
+| 60 x 3 on eight cores | 100; 100; 100 | 99; 99 | 0.5 |
+
 ## Wrong guesses
 
 - We expected servers' shares to make a window needless. For rankers of 100 lookups/s the window alone is as good.
@@ -131,6 +142,7 @@ With the real code, 2,000 rankers that overload one router went from 6% on time 
 
 ## Left open
 
+- **A hot shard misses 99% at 95% of its peak.** Hedging no sooner than a quarter of the time and 2.5 times the usual latency reached 99.1, but cost half a point with stalled cores.
 - Rankers of two lookups a second lose the first second of an overload, and take 2.5 s or more to recover. In the model their hedges also halve what is on time at 95% of the peak.
 - A node whose link is full but whose processor is idle is never crowded, so readers gather on it.
 - The share is one for all of a thread's lookups, so one overloaded lane holds back a busy client's lookups in the others.

@@ -19,7 +19,8 @@ MUTANTS = {
     "one version: a cache outlives its version": (
         "batch/batch.cc",
         "  SHEAF_CHECK(!cache_ || cache_->version() == version_->identity());",
-        "  thread_local auto first = cache_;\n  if (first && cache_) const_cast<decltype(first)&>(cache_) = first;",
+        "  thread_local auto first = cache_;\n"
+        "  if (first && cache_) const_cast<decltype(first)&>(cache_) = first;",
     ),
     "explicit missing: a row with no reply is called missing": (
         "batch/answering.cc",

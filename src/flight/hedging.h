@@ -41,7 +41,9 @@ class Hedging {
     const Duration delay =
         std::min(LateAfter(wait.kind, wait.bytes), std::max({tuning::kSoonestHedge, left * 2 / 5, ordinary}));
     const int factor = wait.half_answered_at == kNever ? 2 : 1;
-    const Duration soonest = std::max(factor * delay, left / tuning::kTimePerHedge) + (wait.queue * 3 / 2);
+    const Duration soonest =
+        std::max(factor * delay, std::min(left / tuning::kTimePerHedge, tuning::kRetryInterval)) +
+        (wait.queue * 3 / 2);
     const Duration if_busy = std::min((2 * wait.usual) + (wait.queue * 3 / 2), left * 3 / 4);
     return wait.sent + std::max(std::min(soonest, tuning::kSilence / 2), if_busy);
   }

@@ -57,7 +57,7 @@ inline constexpr int kTimePerHandOver = 8;
 // Hedges
 
 inline constexpr Duration kSoonestHedge = 2ms;
-// Nor is a call hedged before one part in so many of its time: near the peak, needless hedges tip it over.
+// Nor before one part in so many of its time, up to kRetryInterval: near the peak, needless ones tip it over.
 inline constexpr int kTimePerHedge = 8;
 inline constexpr int kLateDeviations = 4;
 inline constexpr double kHedgesPerCall = 0.03;
