@@ -25,3 +25,9 @@ An upgrade from 0.2.0 adds the pods, and waits for them if there is no room. The
 | 1 | About 90 | The upgrade worked, but the test expected etcd's pods to be replaced too. That was true only from the release before. |
 | 2 | Up to 315 | The upgrade passed its 400 s, with etcd failing its health checks. |
 | 3 | 40 to 140 | Eight steps passed. In the bad upgrade, etcd timed out for minutes, and no leader lasted. With a zone down and another witness restarted, publishing waited for that zone. |
+| 4 | Up to 139 | The upgrade ended, but 28 lookups failed in it, while all servers were silent together for seconds. |
+| 5 | 140 to 260 | Only the steps that count pods, with no checked load: a drain, growth, a refused rollback, the last replicas, a restore, a new start and the new step. All passed. |
+| 6 | About 100 | The bad upgrade passed. Then the new step ran with `sparesPerZone: 0`, and failed as it should: no node had the version. |
+
+So **no whole run has passed with spares.** The sandbox is one control group, which gets one process's share of busy cores, and that is the likely cause of runs 2 to 4.
+Four steps were never reached: replacing a member of etcd, the two on certificates, and deleting every pod.
