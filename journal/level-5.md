@@ -19,3 +19,15 @@ The new read path needs new fields. Meanwhile frozen texts of refusals, a second
 ## What we missed
 
 A Python test wrote a hello of levels 2 to 3 by hand, and failed for an hour. A search for the constants' names does not find such bytes.
+
+## Rolling upgrades from 0.2.0
+
+Two of the check's eight runs were made, before the new read path was the default, on eight cores that other work kept at a load of 60 to 160.
+
+| Run | Outcome |
+|---|---|
+| `plain-clients-first` | Passed |
+| `nodes-first` | **Failed.** No owed lookup failed, but two rebalances, queued behind other drafts, outlasted their 120 s. One of them then ended well. We suspect the load, and did not trace it. |
+| The same again, with less load | Passed, in a third of the time |
+
+An earlier `nodes-first` and a `shuffled` were stopped unfinished, for lack of time.
