@@ -19,6 +19,21 @@ int64_t LatestOfParts(const DraftRecord& draft, int64_t Part::* time_ns) {
   return latest_ns;
 }
 
+// Whether the table's last delta repeats one that came before `sent`, when both were last published before
+// its rebuild or rollback. Their times cannot tell: writers overtake each other, and deltas share a seal.
+bool GoesOnWithReplay(const Catalog& catalog, const TableRecord& served, const UsedKey& sent) {
+  const auto last = std::ranges::find(catalog.used_keys, served.changed_in, &UsedKey::number);
+  if (sent.number > served.replaced_in || last == catalog.used_keys.end()) return false;
+  const std::optional<SentDelta>& repeat = last->delta;
+  if (!repeat) return false;
+  for (const UsedKey& used : catalog.used_keys | std::views::reverse) {
+    if (used.number < served.replaced_in && used.model_hash == sent.model_hash && used.input == last->input &&
+        used.delta && used.delta->saved_ns >= repeat->saved_ns)
+      return used.number < sent.number;
+  }
+  return false;
+}
+
 }  // namespace
 
 Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, const DraftRecord& draft) {
@@ -32,7 +47,8 @@ Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, cons
     if (!position || !IsDelta(draft, table)) continue;
     const TableRecord& served = current.tables[*position];
     // Deltas may be replayed in order after a rebuild or a rollback, and the last may be sent again.
-    if (saved_ns >= served.input.patched_ns || (sent != nullptr && sent->number == served.changed_in))
+    if (saved_ns >= served.input.patched_ns) continue;
+    if (sent != nullptr && (sent->number == served.changed_in || GoesOnWithReplay(catalog, served, *sent)))
       continue;
     return Error(Code::kConflict,
                  sent != nullptr ? Cat("this delta's files already made version ", sent->number)

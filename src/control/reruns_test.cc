@@ -81,6 +81,22 @@ TEST_F(RerunsTest, DeltasAreReplayedInOrderAfterARebuild) {
   ExpectRefused({1, 10});
 }
 
+TEST_F(RerunsTest, SoAreThoseThatOvertookEachOtherOrShareASeal) {
+  ExpectSent({{1, 30}, {2, 10}, {3, 20}, {4, 20}, {5, 20}, {6, 20}});
+  Rebuild();
+  ExpectSent({{1, 30}, {2, 10}, {3, 20}, {5, 20}});
+  for (const Delta& earlier : {Delta{1, 30}, {3, 20}, {4, 20}}) ExpectRefused(earlier);
+  ExpectSent({{6, 20}});
+  ExpectRefused({5, 20});
+}
+
+TEST_F(RerunsTest, OldRowsThatAreSavedAnewBeginNoReplay) {
+  ExpectSent({{1, 10}, {2, 20}});
+  Rebuild();
+  ExpectSent({{1, 30}});
+  ExpectRefused({2, 20});
+}
+
 TEST_F(RerunsTest, ARollbackFreesOnlyTheDeltasThatItWithdraws) {
   ExpectSent({{1, 10}, {2, 20}});
   const uint64_t kept = Current();
@@ -115,6 +131,7 @@ class LongHistory {
   }
 
   void Reload() { catalog_ = *Decode<Catalog>(Encode(catalog_)); }
+  size_t CatalogBytes() const { return Encode(catalog_).size(); }
 
  private:
   std::string model_;
@@ -122,6 +139,20 @@ class LongHistory {
   VersionRecord current_;
   uint64_t number_ = 0;
 };
+
+TEST(Reruns, TheirTimesTakeNoMoreRoomOnceTheWindowIsFull) {
+  constexpr size_t kSpentKeyBytes = 6;
+  constexpr size_t kLater = 500;
+  LongHistory history("ads");
+  int64_t now_s = 1'000'000;
+  const auto bytes_after = [&](size_t deltas) {
+    for (size_t i = 0; i < deltas; ++i, ++now_s)
+      EXPECT_EQ(history.Send({static_cast<uint64_t>(now_s), now_s * kSecondNs}, now_s).message(), "");
+    return history.CatalogBytes();
+  };
+  const size_t full = bytes_after(kRememberedKeys + 1);
+  EXPECT_LE(bytes_after(kLater), full + (kLater * kSpentKeyBytes));  // SpentKeys bounds those.
+}
 
 TEST(Reruns, NoneIsEverForgottenAndWritersWithWrongClocksStopNobody) {
   for (const char* model : {"default", "ctr"}) {
@@ -139,7 +170,8 @@ TEST(Reruns, NoneIsEverForgottenAndWritersWithWrongClocksStopNobody) {
     }
     history.Reload();
     for (size_t old = 0; old + 1 < sent.size(); ++old) {
-      if (old % 8 != 0) ASSERT_EQ(history.Send(sent[old], now_s).code(), Code::kConflict) << old;
+      if (old % 8 == 0) continue;
+      ASSERT_EQ(history.Send(sent[old], now_s).code(), Code::kConflict) << old;
     }
     EXPECT_EQ(history.Send(hourly, now_s).message(), "");
   }
