@@ -26,3 +26,12 @@ All passed with these fixes, and with [the trust in a witness that stayed](bugs/
 Once that trust was undone, 2000192 failed: a serial that was taken is free again. Two of three nodes have swapped addresses and gone back to old disks, and etcd is lost. The leader took the third node's newer catalog for a clone's.
 It passes since [a catalog with no cold start behind it is believed](bugs/old-machines-outvote-witness-that-stayed.md), and is among `SeedsThatOnceFailedPass`.
 That was seen before [gossip changed](upkeep-below-lookups.md) and the seed drew other faults. `RecoveryTest.OldDisksAtNewAddresses…` now scripts the case.
+
+## Still open
+
+2014051 ends with "after the faults: the leader awaits node1, node2", on 0.2.0 and until gossip changed. Replay it at `f33c41fc`.
+It has one shard of two replicas on five nodes. `init` runs twice, since etcd is lost after the first. Then, for 35 s, node1 goes back to old disks, nodes swap addresses and etcd is lost many times.
+Once the faults end and everything runs, the leader awaits two running witnesses for 90 s. No version had been published, and no answer was wrong. The cause was not found.
+
+Since the gossip changed, the seed draws other faults and passes. That is no fix, and it is why the bug has a row in the known issues but no expected failure.
+The row's way round is what the leader's message names, and was not tried on this run. It needs a scripted case in `tests/sim/recovery_test.cc`.

@@ -19,6 +19,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import sheaf
+from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import PATIENCE_S, SHEAF, Cluster, run
 
 KEYS = itertools.count()
@@ -693,3 +694,21 @@ def test_nor_does_one_of_parquet(job: Job) -> None:
         send(number)
     with pytest.raises(sheaf.ConflictError, match="would undo"):
         send(0)
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it looks like a new delta, or a replay")
+@pytest.mark.parametrize("how", ["one of its tables", "an unsealed copy", "after a rebuild"])
+def test_nor_does_any_other_rerun(job: Job, how: str) -> None:
+    job.rebuild()
+    for number in range(2):
+        for table in "tu":
+            job.write(f"delta{number}/{table}", number)
+        assert not job.send(Send((f"delta{number}",), delta=True))
+    if how == "an unsealed copy":
+        shutil.copytree(job.out / "delta0", job.out / "copy", copy_function=shutil.copyfile)
+    elif how == "after a rebuild":
+        job.rebuild()
+    rerun = Send(("copy" if how == "an unsealed copy" else "delta0",), delta=True)
+    refusal = job.send(rerun, *(("--table", "t") if how == "one of its tables" else ()))
+    must_hold(refusal, "an old row replaced a newer one")
+    assert "would undo" in refusal

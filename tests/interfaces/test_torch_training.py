@@ -1,6 +1,7 @@
 """A backward pass has the rows of its forward pass, whatever PyTorch recomputes and whatever is published."""
 
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
@@ -16,6 +17,7 @@ from torch.utils.checkpoint import (
 
 import sheaf.torch
 from sheaf.torch import Embeddings
+from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import DEADLINE_MS, Cluster
 from tests.interfaces.test_torch import BATCH, DIM, OTHER_BATCH, exported, features, local, publish, sparse
 
@@ -157,6 +159,18 @@ def test_a_region_that_asks_for_other_ids_the_second_time_fails(
     with pytest.raises(RuntimeError, match="makes other lookups"):
         total.backward()
     assert sparse(*OTHER_BATCH).version == version
+
+
+@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="only the region's own thread has its tape")
+def test_a_region_that_looks_up_on_another_thread_keeps_its_rows(
+    cluster: Cluster, table: str, sparse: Embeddings
+) -> None:
+    rows, weight = publish(cluster, table)[0], new_weight()
+    with ThreadPoolExecutor(1) as pool:
+        total = checkpointed(loss_of(lambda *batch: pool.submit(sparse, *batch).result()))(weight)
+        publish(cluster, table)
+        total.backward()
+    must_hold(torch.allclose(weight.grad, gradient_with(rows), atol=1e-5), "it had the later version's rows")
 
 
 class Recomputing(torch.autograd.Function):  # type: ignore[misc]
