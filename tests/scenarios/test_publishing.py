@@ -15,6 +15,8 @@ from tests.scenarios.support import EVERY_WAY, Cluster, Table, assert_refused, n
 CANCEL_TIMINGS = 25
 DELTAS = 200
 REMEMBERED_CANCELS = 200
+USED_KEY_BYTES, TRIED_KEY_BYTES = 63, 29  # as protocol/catalog.h encodes them
+RECORD_OVERHEAD_BYTES = 66  # on average: its key in etcd, its framing, and its parent's reference
 
 
 def test_a_cancel_at_any_moment_is_final_or_loses_openly(cluster: Cluster) -> None:
@@ -130,14 +132,20 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
             previous, table, version = table, table | delta, cluster.publish({"t": delta}, "--delta")
         if step % (DELTAS // 2) == 0:
             assert eventually(lambda: len(cluster.status()["retained"]) == 2)
-            footprints.append(catalog_bytes(cluster))
+            footprints.append(etcd_content(cluster))
 
     # All the deltas together are 20 times the table.
     row_bytes = 2000 * 256
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_disk_bytes") < 4 * row_bytes)
     assert eventually(lambda: cluster.metric("shard-0-0", "sheaf_shard_memory_bytes") < 4 * row_bytes)
-    # Each version leaves its retry key, of 2,000 kept, and with it 21 bytes for the times of its files.
-    assert footprints[1] - footprints[0] < (50 + 21) * DELTAS // 2
+    # Where the catalog is cut into records is a matter of chance, so those are counted apart.
+    records = footprints[1].count(b"/sheaf/catalog/") - footprints[0].count(b"/sheaf/catalog/")
+    cancels = DELTAS // 20
+    versions = DELTAS // 2 - cancels
+    assert records < versions // 2
+    growth = len(footprints[1]) - len(footprints[0]) - records * RECORD_OVERHEAD_BYTES
+    # Each version leaves its retry key, of 2,000 kept, and each cancel its try, of 1,000.
+    assert growth < versions * USED_KEY_BYTES + cancels * TRIED_KEY_BYTES + 600
     cluster.kill(*cluster.processes())
     assert cluster.disk_bytes("shard-0-0") < 4 * row_bytes + 2**20  # the fixed part of its reserve
     cluster.up()
@@ -145,7 +153,7 @@ def test_disk_memory_and_etcd_level_off_over_many_deltas(unstarted: Cluster) -> 
     cluster.assert_serves(version - 1, {"t": previous}, "--version", version - 1)
 
 
-def catalog_bytes(cluster: Cluster) -> int:
+def etcd_content(cluster: Cluster) -> bytes:
     """All keys and values in etcd."""
     certs = cluster.path / "certs" / "etcd"
     command = [
@@ -156,7 +164,7 @@ def catalog_bytes(cluster: Cluster) -> int:
         "",
     ]
     command += [f"--cacert={certs}/ca.pem", f"--cert={certs}/controller.pem", f"--key={certs}/controller.key"]
-    return len(subprocess.run([*command, "--command-timeout=60s"], capture_output=True, check=True).stdout)
+    return subprocess.run([*command, "--command-timeout=60s"], capture_output=True, check=True).stdout
 
 
 def test_with_room_for_one_and_a_half_copies_a_delta_fits_and_a_rebuild_is_refused(
