@@ -41,6 +41,8 @@ Each table records when its latest delta was saved. A rebuild clears that, and a
 - I first compared with the newest version that had the same rows. If a program had since sent those rows from memory, that hid the files' own entry. A test showed it.
 - A writer whose clock is an hour ahead would have moved the window's time into the future, and stopped all the others. That time is now held to the moment of each publish.
   Such a writer's own reruns pass if they come after its entry has left the window, and before the hour is over.
+- Times alone cannot order a replay. After a rebuild, the third of three deltas that shared a seal was refused, as was one that another writer had overtaken. [A review](changes-reviewed-for-0.3.0.md) found that.
+  A replay now also goes on in the order in which its deltas were last published, which the window already records.
 
 ## What is left
 
@@ -49,7 +51,7 @@ Each table records when its latest delta was saved. A rebuild clears that, and a
 - The first old delta after a rebuild looks like a replay.
 - Keys have no time either, so for arrays a day needs the 4.1 MB, and a catalog that is synced in pieces. Random keys need not be kept beyond the window.
 
-A test allowed etcd 50 bytes for each version until the window is full, and it now takes 61. Even one time of 8 bytes would not have fitted, so the bound was raised by the 21 that were added.
+A test allowed etcd 50 bytes for each version until the window is full, and it now takes 61. Even one time of 8 bytes would not have fitted, so the bound was raised by the 21 that were added. [The review](changes-reviewed-for-0.3.0.md#the-bound-on-etcds-bytes) then made it exact.
 
 8,110 simulation seeds that CI does not run passed but for 2014051, which fails in the same way on 0.2.0: "the leader awaits node1, node2". Its publishers send no files, so they show only that the new fields do no harm.
 
