@@ -151,6 +151,7 @@ void Driver::PrepareForDoubt() {
 Driver::Progress Driver::progress() {
   Progress progress;
   loop_->Call([&] {
+    if (!dispatcher_) return;
     const Dialling& dialling = dispatcher_->dialling();
     progress = {!turn_will_end_ && dialling.settled(), dispatcher_->IsAnyOpen(), dialling.last_failure()};
   });
@@ -202,8 +203,8 @@ void Driver::EndTurn() {
   // Replies that came after the loop last looked at its sockets have not been seen, so are not late.
   const Time seen_until = loop_->turn_began();
   turn_will_end_ = true;
+  if (has_heard_ || is_seat_taken_ || seen_until >= tick_at_) transport_->Poll();
   Unseat();
-  if (has_heard_ || seen_until >= tick_at_) transport_->Poll();
   has_heard_ = false;
   TakeInbox();
   dispatcher_->Advance(Now(), seen_until);

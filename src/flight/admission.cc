@@ -103,7 +103,7 @@ Lookups Admission::TakeDeparting(size_t flights_under_way, Time now, Answers& re
 void Admission::Hold() {
   for (; !boarding_.empty(); boarding_.pop_front()) {
     PendingLookup& lookup = boarding_.front();
-    shed_at_ = std::min(shed_at_, lookup.arrived + LongestWait(lookup));
+    shed_at_ = std::min(shed_at_, lookup.cancelled() ? Time() : lookup.arrived + LongestWait(lookup));
     held_bytes_ += lookup.admitted_bytes;
     uint64_t& turn = last_turns_[lookup.caller];
     turn = std::max(turn, turn_) + lookup.admitted_bytes;

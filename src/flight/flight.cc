@@ -289,15 +289,21 @@ bool Flight::MustStartAgain(Time now) {
   return (is_stranded && latest != ranking_) || (must_part && context_.paths.DoesARouterLackRows(now));
 }
 
+// If memory runs out, each lookup has left or is still aboard.
 void Flight::StartAgain(Answers& answered) {
-  for (PendingLookup& lookup : TakeLookups()) {
+  for (Rider& rider : riders_) {
+    PendingLookup& lookup = rider.lookup;
+    if (!lookup.done) continue;
     if (lookup.relayed && required_ != 0) {  // only its caller can choose another version
-      answered.push_back({std::move(lookup), SupersededAnswer(required_)});
-      continue;
+      answered.emplace_back(std::move(lookup), SupersededAnswer(required_));
+    } else {
+      lookup.request.min_version = std::max(lookup.request.min_version, required_);
+      lookup.superseded |= required_ != 0;
+      context_.again.push_back(std::move(lookup));
     }
-    lookup.request.min_version = std::max(lookup.request.min_version, required_);
-    lookup.superseded |= required_ != 0;
-    context_.again.push_back(std::move(lookup));
+    rider.lookup.done = nullptr;
+    --aboard_;
+    context_.pacing.Remove(1);
   }
 }
 

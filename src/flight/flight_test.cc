@@ -92,6 +92,17 @@ TEST_F(FlightTest, ARouterSaysThatAShardIsSilentOnlyIfItsNodesHaveSaidNothingWhi
   EXPECT_EQ(reason_after(answer_a_probe_too), Reason::kNone);
 }
 
+TEST_F(FlightTest, ALookupThatWasCancelledOnItsWayDoesNotWaitForRoom) {
+  Begin(LookupPath::kDirect, {.shards = kShards}, 1024);
+  for (int i = 0; i < 4; ++i) Ask("wide", 4096, {.deadline = 1h});
+  Go();
+  const std::stop_source stop;
+  stop.request_stop();
+  const Asked& asked = Ask("wide", 1, {.deadline = 1h, .cancel = stop.get_token()});
+  Go();
+  EXPECT_EQ(asked.code(), Code::kCancelled);
+}
+
 // A silent shard
 
 TEST_F(FlightTest, ALargePartialLookupGetsAllTheRowsOfTheOtherShards) {

@@ -834,6 +834,52 @@ TEST(Routers, AClientOutlivesAllButOne) {
   }
 }
 
+// Only the new read path has a seat.
+class SeatTest : public testing::Test {
+ protected:
+  SeatTest() { setenv("SHEAF_READ_PATH", "flights", /*replace=*/1); }
+
+  // Whether its callback ran on the calling thread.
+  static bool LookUp(Client& client, bool blocks) {
+    Query query{{"a", {2, 4, 6, 8, 10, 12}}};
+    const auto thread = std::make_shared<std::promise<std::thread::id>>();
+    const auto done = [thread](const Answer& answer) {
+      EXPECT_TRUE(answer.status().ok()) << answer.status().ToString();
+      thread->set_value(std::this_thread::get_id());
+    };
+    blocks ? client.Lookup(query.request(), done) : client.LookupAsync(query.request(), done);
+    return thread->get_future().get() == std::this_thread::get_id();
+  }
+};
+
+TEST_F(SeatTest, ACallerThatBlocksRunsItsOwnCallbackAndNoOtherCallerDoes) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
+  Await([&] { return LookUp(*client, /*blocks=*/true); });
+  for (int i = 0; i < 100; ++i) EXPECT_FALSE(LookUp(*client, /*blocks=*/false));
+}
+
+TEST_F(SeatTest, CallersThatUnseatEachOtherAreAllAnsweredAndRunNoCallbackButTheirOwn) {
+  FakeCluster cluster;
+  const std::unique_ptr<Client> client = cluster.Connect({.direct = true});
+  static thread_local const void* awaited = nullptr;  // null on the client's thread
+  std::vector<std::jthread> callers;
+  for (uint64_t caller = 0; caller < 3; ++caller) {
+    callers.emplace_back([&client, caller] {
+      Random random(caller);
+      Query query{{"a", {2, 4, 6, 8, 10, 12}}};
+      awaited = &query;
+      for (int i = 0; i < 300; ++i) {
+        std::this_thread::sleep_for(random.Below(500) * 1us);
+        client->Lookup(query.request(), [&](const Answer& answer) {
+          EXPECT_TRUE(answer.status().ok()) << answer.status().ToString();
+          EXPECT_TRUE(awaited == nullptr || awaited == &query);
+        });
+      }
+    });
+  }
+}
+
 // A callback holds up one of two threads. Its lookup first waits for its version, if that is 2.
 void ExpectTheOtherThreadToServe(uint64_t min_version) {
   FakeCluster cluster;
