@@ -16,13 +16,13 @@ using namespace sheaf;
 #define SIDE(name)                                                                           \
   void* name##Make(const void* views, size_t count, int loop);                               \
   bool name##Gather(void* gatherer, const void* sections, size_t count, const uint64_t* ids, \
-                    size_t id_count, std::byte* rows, void* statuses, uint8_t burst, uint8_t lag);
-SIDE(Old)
-SIDE(New)
-SIDE(OldNarrow)
-SIDE(NewNarrow)
+                    size_t id_count, std::byte* rows, void* statuses, uint8_t burst, uint8_t lag)
+SIDE(Old);
+SIDE(New);
+SIDE(OldNarrow);
+SIDE(NewNarrow);
 
-    struct Side {
+struct Side {
   const char* name;
   decltype(OldMake)* make;
   decltype(OldGather)* gather;

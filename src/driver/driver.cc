@@ -107,6 +107,7 @@ void Driver::Sit(int descriptor, Time until) {
     const bool has_turn = Borrow([&] {
       if (!std::exchange(is_seat_taken_, false)) return;
       turn_will_end_ = true;
+      loop_->BeginTurn();
       transport_->Poll();
       dispatcher_->Advance(Now(), loop_->turn_began());
       HandOver();

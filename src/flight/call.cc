@@ -44,7 +44,7 @@ void Call::Advance(Time now) {
   } else if (const Pick next = may_seek_whole ? Choose(now) : Pick(); next.standing < Standing::kSilent) {
     SendTo(*next.slot, now);
   } else if (rests_until_ == Time()) {
-    act_at_ = HedgeAt();
+    act_at_ = HedgeAt(now);
     if (now >= act_at_) Hedge(now);
   }
   if (!part_.empty()) act_at_ = std::min(act_at_, give_up_at_);
@@ -116,10 +116,13 @@ bool Call::PayForHedge(Time now) {
          flight_.context().hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now);
 }
 
-Time Call::HedgeAt() const {
+// Its siblings' replies may lie unread until the thread wakes, so that is as soon as they could matter.
+Time Call::HedgeAt(Time now) const {
   const FlightContext& context = flight_.context();
   if (!context.defences) return kNever;
   Hedging::Wait wait = wait_;
+  wait.half_answered_at = now;
+  if (const Time soonest = context.hedging.DueAt(wait); now < soonest) return soonest;
   wait.half_answered_at = flight_.half_answered_at();
   return context.hedging.DueAt(wait);
 }
@@ -184,7 +187,7 @@ void Call::SendTo(uint32_t slot, Time now) {
                           message_, reply_bytes, now);
   }
   rests_until_ = {};
-  act_at_ = HedgeAt();
+  act_at_ = HedgeAt(now);
 }
 
 void Call::OnReply(uint32_t slot, PeerId peer, Frame reply, Time now) {

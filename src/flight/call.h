@@ -77,7 +77,7 @@ class Call final : public Asker {
   void Hedge(Time now);
   void SendTo(uint32_t slot, Time now);
   bool PayForHedge(Time now);
-  Time HedgeAt() const;
+  Time HedgeAt(Time now) const;
   void OnRefused(uint32_t slot, const Status& why, Time now);
   void KeepPart(const ShardReplyHeader& header, Bytes reply);
   bool HaveAllRefused() const;

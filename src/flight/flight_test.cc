@@ -103,6 +103,21 @@ TEST_F(FlightTest, ALookupThatWasCancelledOnItsWayDoesNotWaitForRoom) {
   EXPECT_EQ(asked.code(), Code::kCancelled);
 }
 
+TEST_F(FlightTest, AThreadWakesInTimeToHedgeAStragglerThoughItHasReadNoOtherReply) {
+  Begin(LookupPath::kDirect);
+  view_.versions.back().holders.assign(kShards, {0, 1});
+  ShowView();
+  Ask("wide", 100, {.deadline = 12ms});
+  Go();
+  const std::vector<Sent> calls = std::exchange(sent_, {});
+  const Time in_time = now_ + 5ms;
+  ASSERT_LE(dispatcher().next_tick(), in_time);
+  now_ = dispatcher().next_tick();
+  for (const Sent& call : std::span(calls).subspan(1)) Answer(call);
+  Wait(in_time - now_);
+  EXPECT_THAT(sent_, testing::Not(SizeIs(0)));
+}
+
 // A silent shard
 
 TEST_F(FlightTest, ALargePartialLookupGetsAllTheRowsOfTheOtherShards) {
@@ -153,7 +168,7 @@ TEST_F(FlightTest, ALookupThatAwaitsOnlyASilentShardLeavesItsRoomToOthers) {
   const Sent unanswered = *std::ranges::find(sent_, 0, &Sent::peer);
   AnswerAll(/*silent=*/0);
   EXPECT_GT(dispatcher().bytes_in_flight(), 0);
-  Wait(300ms);
+  Wait(tuning::kRetryInterval);
   EXPECT_EQ(dispatcher().bytes_in_flight(), 0);
   Answer(unanswered);
   EXPECT_EQ(asked.code(), Code::kOk);

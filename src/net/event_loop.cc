@@ -114,7 +114,6 @@ bool EventLoop::Borrow(const Task& task) noexcept {
   if (!turn || !alarm_.valid()) return false;
   if (const std::lock_guard lock(mutex_); !sleeping_) return false;
   current_loop = this;
-  turn_began_ = Now();
   task();
   current_loop = nullptr;
   if (!timers_.empty() && timers_.begin()->first.first < wakes_at_) SetAlarm(timers_.begin()->first.first);

@@ -67,6 +67,8 @@ class EventLoop {
 
   // The loop's thread only.
   Time turn_began() const { return turn_began_; }
+  // For a borrower that is about to read sockets.
+  void BeginTurn() { turn_began_ = Now(); }
   // Takes one more descriptor.
   Status MakeLendable();
   Timer At(Time when, Task task);
