@@ -61,7 +61,10 @@ def test_a_null_weight_that_arrow_does_not_count_is_refused() -> None:
 
 @pytest.mark.parametrize(
     ("name", "use"),
-    [("numpy.ma", "as_ids(np.arange(3))"), ("pyarrow", "sheaf.ParquetTable('absent')._open('t', None)")],
+    [
+        ("numpy.ma", "as_ids(np.arange(3))"),
+        ("pyarrow", "sheaf.ParquetTable('absent')._open('t', None, False)"),
+    ],
 )
 def test_a_child_inherits_no_unfinished_import(name: str, use: str) -> None:
     package = Path(sheaf.__file__).parents[1]
