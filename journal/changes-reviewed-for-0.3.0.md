@@ -26,7 +26,7 @@ In three runs the rest was within 31 bytes of that need. The reviewer wrote this
 | `IdsUnderAnotherNameAreNeverSkipped` was replaced, and the range index's expected failure passes | Stricter. |
 
 The rule has one common victim, which 0.2.0 refused. A table has a row for padding, and a list such as `idx2id`, `order` or `item_ids` is one shorter. Its rows are served under their positions, with only a notice.
-Suspecting a length of one less would end that, but the rule was chosen to add no guess. It now has an expected failure.
+Suspecting a length of one less would end that, but the rule was chosen to add no guess. It was then decided that this narrows an old refusal and adds no guess: such a list can be the IDs. It is refused again.
 
 ## The port to flights
 

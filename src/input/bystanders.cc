@@ -117,14 +117,19 @@ class Suspicion {
     return !layout.shape.empty() && IsFlat(layout) && chosen_.lengths.contains(ElementsOf(layout));
   }
 
-  // It takes one for each row, unless the name says that it is this table's IDs, or a first row's number.
+  // It takes one for each row, or for all but a row of padding, unless the name says that it is this table's
+  // IDs, or a first row's number.
   bool CouldBeIds(const Bystander& other, const Words& words, bool named) const {
     if (other.role == &PartFiles::vectors) return other.layout && HasValueForEachRow(*other.layout);
     if (!other.lengths) return true;
-    if (std::ranges::any_of(*other.lengths, [&](uint64_t each) { return chosen_.lengths.contains(each); }))
-      return true;
+    const auto fits = [&](uint64_t padding) {
+      return std::ranges::any_of(*other.lengths,
+                                 [&](uint64_t each) { return chosen_.lengths.contains(each + padding); });
+    };
+    if (fits(0)) return true;
     if (other.role != nullptr || (other.layout && !IsFlat(*other.layout) && HoldsWeights(*other.layout)))
       return false;
+    if (fits(1)) return true;
     return SpeaksOfOffsets(words) ||
            (!other.lengths->empty() && SpeaksOfIds(words) && (named || words.size() == 1));
   }

@@ -9,7 +9,6 @@ import tarfile
 import zipfile
 import zlib
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from pathlib import Path
 
 import ml_dtypes
@@ -18,7 +17,6 @@ import pytest
 import torch
 
 import sheaf as package
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import SHEAF, Cluster, run
 
 ROWS = np.arange(101 * 6, dtype=np.float32).reshape(101, 6)
@@ -109,14 +107,11 @@ def test_what_could_be_misread_is_refused(
     assert cause in refusal(cluster, saved / path, f"{table}=user")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a list of another length is not suspected")
 def test_ids_beside_a_table_with_a_row_for_padding_are_noticed(
     cluster: Cluster, table: str, tmp_path: Path
 ) -> None:
     torch.save({"user.weight": torch.tensor(ROWS), "idx2id": torch.tensor(IDS[1:])}, tmp_path / "m.pt")
-    with suppress(package.InvalidArgumentError):
-        package.publish_files(cluster, tmp_path / "m.pt", tables=[f"{table}=user"])
-        must_hold(False, "its rows are served under their positions")
+    assert "may hold the IDs" in refusal(cluster, tmp_path / "m.pt", f"{table}=user")
 
 
 def test_a_pickle_is_never_run(cluster: Cluster, table: str, saved: Path) -> None:
