@@ -44,9 +44,11 @@ struct NodeConfig : ClusterConfig {
   Result<Security> LoadSecurity(Role role) const;
 };
 
-// A shard node's or router's: whether it also takes read calls over UDP, on the port of `listen`. That spares
-// readers a connection to each server, and both sides TCP's work. It is off because no client sends datagrams
-// yet. Turn it on when one does, and has won the comparison of journal/datagram-transport.md.
-inline bool TakesDatagrams(const ConfigFile& file) { return file.Boolean("datagrams", false); }
+// Whether the environment has SHEAF_TRANSPORT=datagram. Flights then call over UDP where they can, which
+// spares them a connection to each server, and both sides TCP's work. It is off until datagrams have won the
+// comparison of journal/datagram-transport.md, and their security has been reviewed.
+bool UsesDatagrams();
+// A shard node's or router's: whether it also takes read calls over UDP, on the port of `listen`.
+inline bool TakesDatagrams(const ConfigFile& file) { return file.Boolean("datagrams", UsesDatagrams()); }
 
 }  // namespace sheaf

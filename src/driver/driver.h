@@ -14,6 +14,8 @@
 
 namespace sheaf {
 
+class PassBook;
+
 // While it is quiet, whoever has a lookup plans and sends it, in the place of the sleeping thread. Otherwise
 // lookups gather in its inbox. Any thread may call.
 //
@@ -25,7 +27,8 @@ class Driver final : private Transport::Listener {
   struct Options {
     Dispatcher::Options dispatcher;
     Security security;
-    bool owns_loop = true;  // A router's also reads its callers' sockets.
+    bool owns_loop = true;       // A router's also reads its callers' sockets.
+    PassBook* passes = nullptr;  // With it, calls go in datagrams where they can. It must outlive Stop().
   };
   struct Progress {
     bool is_settled = false;  // as in Dialling

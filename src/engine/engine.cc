@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/reserve.h"
 #include "base/thread.h"
+#include "wire/pass_book.h"
 
 namespace sheaf {
 namespace {
@@ -64,6 +65,8 @@ Status Engine::StartThreads(const Security& security) {
   if (UsesFlights())
     drivers_ =
         std::make_unique<DriverPool>(static_cast<Dispatcher::Host&>(*this), *directory_, options_.budget);
+  if (drivers_ && UsesDatagrams())
+    passes_ = std::make_unique<PassBook>(*view_loop_, security, options_.cluster.model);
   for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop(Cat("sheaf-engine-", thread)));
     if (!options_.cpus.empty()) {
@@ -130,7 +133,8 @@ Driver::Options Engine::DriverOptions(size_t thread, const Security& security) c
                          .defences = options_.defences,
                          .seed = RandomSeed()},
           .security = security,
-          .owns_loop = !is_router()};
+          .owns_loop = !is_router(),
+          .passes = passes_.get()};
 }
 
 Engine::~Engine() {
@@ -223,6 +227,12 @@ void Engine::OnView(const View& view) {
   Routes next = routes_;  // in case memory runs out
   route_maker_.Update(view, next);
   routes_ = std::move(next);
+  if (passes_) {
+    // A router's own path is direct, but other routers have permits ready.
+    const bool asks_routers = is_router() || options_.cluster.path != LookupPath::kDirect;
+    passes_->Follow(asks_routers ? view.routers : std::vector<NodeInfo>(),
+                    options_.cluster.path != LookupPath::kRouters ? view.nodes : std::vector<NodeInfo>());
+  }
   upkeep_->SetRoutes(routes_);
   ShareRoutes();
 }

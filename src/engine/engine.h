@@ -154,6 +154,7 @@ class Engine final : private BatchRunner::Host,
   std::shared_ptr<SideDoor> side_door_;  // to a client's first worker
   std::atomic<bool> is_side_door_open_ = false;
   std::unique_ptr<Directory> directory_;
+  std::unique_ptr<PassBook> passes_;     // on the directory's loop; null without datagrams
   std::unique_ptr<DriverPool> drivers_;  // in place of the queue and the workers
   EventLoop* view_loop_ = nullptr;       // the directory's
   std::unique_ptr<CacheUpkeep> upkeep_;  // on the directory's loop

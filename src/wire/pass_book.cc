@@ -58,6 +58,21 @@ PassBook::~PassBook() {
   });
 }
 
+void PassBook::Follow(const std::vector<NodeInfo>& routers, const std::vector<NodeInfo>& nodes) {
+  // All readers choose the same nodes, since an issuer must dial every server.
+  constexpr size_t kMostNodes = 3;
+  std::vector<std::string> issuers;
+  for (const NodeInfo& router : routers) issuers.push_back(router.address);
+  std::ranges::sort(issuers, {}, [&](const std::string& address) {
+    return Checksum(address, std::bit_cast<uint64_t>(lot_));
+  });
+  for (const NodeInfo& node : nodes | std::views::take(kMostNodes)) issuers.push_back(node.address);
+  SetIssuers(std::move(issuers));
+  for (const auto* servers : {&routers, &nodes}) {
+    for (const NodeInfo& server : *servers) Find(server.address);
+  }
+}
+
 void PassBook::SetIssuers(std::vector<std::string> addresses) {
   const std::lock_guard lock(mutex_);
   if (addresses == issuers_) return;

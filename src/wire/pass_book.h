@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "model/view.h"
 #include "net/rpc_client.h"
 #include "wire/pass_messages.h"
 
@@ -44,6 +45,8 @@ class PassBook {
 
   const Security& security() const { return security_; }
 
+  // Fetches tickets to all of these, from one of the routers or else from one of a few nodes.
+  void Follow(const std::vector<NodeInfo>& routers, const std::vector<NodeInfo>& nodes);
   // Routers or nodes, in order of preference. It stays with one until that fails. With none, nothing is
   // pending.
   void SetIssuers(std::vector<std::string> addresses);
