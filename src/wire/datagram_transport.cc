@@ -90,6 +90,7 @@ void DatagramTransport::Close(PeerId peer) {
     std::erase_if(caller_->events(), [&](const DatagramCaller::Event& event) { return event.peer == peer; });
   }
   std::erase(opened_, peer);
+  calls_on_streams_ -= link.calls_on_stream;
   link = {.server = std::move(link.server), .failures = link.failures};
 }
 
@@ -120,8 +121,19 @@ void DatagramTransport::Forget(PeerId peer, uint64_t number) {
 }
 
 void DatagramTransport::Flush(std::span<const PeerId> last) {
+  caller_waits_ = false;
   streams_->Flush(last);
   Transmit();
+}
+
+// The caller leaves its seat when the lookup is late, and only then does a silence get its timer.
+int DatagramTransport::FlushForCaller(PeerId last) {
+  const bool has_datagrams = caller_ && caller_->open_calls() > 0;
+  if (has_datagrams ? calls_on_streams_ > 0 : links_[last].stream != State::kOpen) return -1;
+  const int descriptor = has_datagrams ? socket_->fd() : streams_->FlushForCaller(last);
+  caller_waits_ = has_datagrams;
+  Transmit();
+  return descriptor;
 }
 
 void DatagramTransport::Poll() {
@@ -141,6 +153,7 @@ void DatagramTransport::SendByStream(PeerId peer, HeldCall call) {
   by_stream.Add();
   Link& link = links_[peer];
   ++link.calls_on_stream;
+  ++calls_on_streams_;
   if (link.stream == State::kOpen) return streams_->Send(peer, call.number, call.call, call.reply_bytes);
   link.held.push_back(std::move(call));
   OpenStream(peer);
@@ -164,7 +177,10 @@ void DatagramTransport::OnClosed(PeerId peer, const Status& why) {
 }
 
 void DatagramTransport::OnReply(PeerId peer, Frame reply) {
-  if (uint32_t& calls = links_[peer].calls_on_stream; calls > 0) --calls;
+  if (uint32_t& calls = links_[peer].calls_on_stream; calls > 0) {
+    --calls;
+    --calls_on_streams_;
+  }
   listener_.OnReply(peer, std::move(reply));
 }
 
@@ -248,16 +264,20 @@ void DatagramTransport::HandOver() {
 }
 
 void DatagramTransport::Transmit() {
+  const Time now = Now();
   RunsWithinMemory([&] {
-    if (caller_) caller_->Advance(Now());
+    if (caller_) caller_->Advance(now);
   });
-  if (caller_ && !caller_->outbox().empty()) {
+  if (socket_) {
     socket_->Send(caller_->outbox());
-    if (std::exchange(awaits_room_, !caller_->outbox().empty()) != awaits_room_)
-      loop_.ChangeEvents(socket_->fd(), awaits_room_ ? EPOLLIN | EPOLLOUT : EPOLLIN, *watcher_);
+    const bool awaits_calls = caller_->open_calls() > 0;
+    const bool listens = now < probes_until_ || (awaits_calls ? !caller_waits_ : (watched_ & EPOLLIN) != 0);
+    const uint32_t wanted = (listens ? EPOLLIN : 0U) | (caller_->outbox().empty() ? 0U : EPOLLOUT);
+    if (std::exchange(watched_, wanted) != wanted) loop_.ChangeEvents(socket_->fd(), wanted, *watcher_);
   }
   const bool has_news = !opened_.empty() || (caller_ && !caller_->events().empty());
-  const Time due = has_news ? Time() : std::min(links_due_, caller_ ? caller_->due() : kNever);
+  const Time due =
+      has_news ? Time() : std::min(links_due_, caller_ && !caller_waits_ ? caller_->due() : kNever);
   if (timer_ ? timer_->first == due : due == kNever) return;
   if (timer_) loop_.Cancel(*std::exchange(timer_, std::nullopt));
   if (due == kNever) return;
@@ -353,6 +373,7 @@ void DatagramTransport::Probe(PeerId peer, Time now) {
                             [&](std::byte* to) { return sender.SealCall(caller_->cipher(), text, 1, to); });
   };
   Await(link, Phase::kProbing, now + (kFirstProbeWait * (1 << link.rounds++)));
+  probes_until_ = std::max(probes_until_, link.due);
   send(link.largest_bytes);
   for (const size_t bytes : kUsualDatagramBytes) {
     if (link.rounds > 1 && bytes < link.largest_bytes && bytes > link.trial.datagram_bytes) send(bytes);

@@ -35,6 +35,7 @@ class DatagramTransport final : public Transport, private Transport::Listener {
   void Send(PeerId peer, uint64_t number, const Bytes& call, size_t reply_bytes) override;
   void Forget(PeerId peer, uint64_t number) override;
   void Flush(std::span<const PeerId> last) override;
+  int FlushForCaller(PeerId last) override;
   void Poll() override;
 
   // The size of the datagrams in which the link's calls go, or 0 if they go by stream.
@@ -114,7 +115,10 @@ class DatagramTransport final : public Transport, private Transport::Listener {
   uint64_t cluster_;
   uint32_t checks_ = 0;
   bool seems_blocked_ = false;  // A check has failed, and no link has datagrams.
-  bool awaits_room_ = false;    // in the socket
+  bool caller_waits_ = false;   // in the loop's place
+  uint32_t watched_ = EPOLLIN;  // It stays so while nothing is awaited, so the usual lookup changes nothing.
+  Time probes_until_;
+  size_t calls_on_streams_ = 0;
   bool is_serving_ = false;
   Time links_due_ = kNever;  // at the latest
   std::optional<EventLoop::Timer> timer_;
