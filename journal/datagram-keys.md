@@ -28,7 +28,7 @@ the control plane to revoke. So a node derives keys from its own secret, as in P
 | An issuer's keys | Read all rows; read and forge its own readers' traffic | Likewise, or the issuer is revoked |
 | `node.key` or `router.key` | What it gave before. Also issue passes with any name or address, and so dodge limits or flood a host. | It is revoked |
 
-Callers' and models' names travel in the clear. Secrets and sender keys are erased when dropped, but the keys in a TLS message are only freed.
+Callers' and models' names travel in the clear. Secrets and sender keys are erased when dropped, but an issuer's and a pass's keys are only freed, in their messages and where they are kept.
 
 ## Tests
 

@@ -29,6 +29,7 @@ A real one must cope with a 208 KiB socket buffer, calls of several datagrams, l
 - **A renewed certificate gave a pass for the old one.** The pass book asked again at once, over the connection that it had just used. A quiet reader would have been refused once the old certificate was revoked. The book and the issuer now dial anew when their files change.
 - **A permit fetched again had a new counter,** so each failed check gave every thread a new ticket, and so another check. The issuer now keeps the old permit unless the secret or its own certificate is new.
 - **Asking for slices was free,** while callers' limits count only calls. A reply is now sent at most eight times.
+- **I took the count of a process's changes of identity for changes of its cluster.** It also counts the catalog's level, so the end of an upgrade would have voided every node's secrets at once. A model that had not written the code found this by reading. It also found that unfinished calls pushed out other readers' replies, that a refused pass stayed in use, and that nothing stopped a forked child from sealing.
 
 ## Tests
 
@@ -40,7 +41,8 @@ A real one must cope with a 208 KiB socket buffer, calls of several datagrams, l
 
 ## Open, before it can be the default
 
-- The comparison with streams, on separate machines too, and a review of the security by somebody else.
+- The comparison with streams, on separate machines too.
+- Nothing limits the derivations that bad tags cause: three HKDFs, on a serving thread, for each datagram that names a live secret.
 - When UDP is cut under a running reader, lookups with short deadlines miss for about 230 ms and a handshake. Those with longer deadlines only wait.
 - Every reply wakes the reader, since one socket cannot mute some peers. That cost the prototype 41 us a lookup.
 - A reader does not notice a network card that fails to join packets, where datagrams are dearer than TCP.

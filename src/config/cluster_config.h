@@ -46,7 +46,7 @@ struct NodeConfig : ClusterConfig {
 
 // Whether the environment has SHEAF_TRANSPORT=datagram. Flights then call over UDP where they can, which
 // spares them a connection to each server, and both sides TCP's work. It is off until datagrams have won the
-// comparison of journal/datagram-transport.md, and their security has been reviewed.
+// comparison of journal/datagram-transport.md.
 bool UsesDatagrams();
 // A shard node's or router's: whether it also takes read calls over UDP, on the port of `listen`.
 inline bool TakesDatagrams(const ConfigFile& file) { return file.Boolean("datagrams", UsesDatagrams()); }

@@ -55,6 +55,17 @@ DatagramAnswerer::DatagramAnswerer(std::shared_ptr<const EntryRules> rules, size
       most_bytes_(most_bytes),
       exchanges_(0, Hash{Mix(seed)}) {}
 
+void DatagramAnswerer::Follow(std::shared_ptr<const EntryRules> rules) {
+  if (rules->secrets.cluster() != opener_.rules().secrets.cluster()) {
+    exchanges_.clear();
+    expiries_.clear();
+    unfinished_.clear();
+    kept_bytes_ = working_bytes_ = 0;
+    outbox_.Drop(outbox_.trains().size());
+  }
+  opener_.Follow(std::move(rules));
+}
+
 std::optional<DatagramAnswerer::Call> DatagramAnswerer::Receive(const Arrival& arrival, Time now,
                                                                 int64_t unix_s) {
   const auto [verdict, sender, text] = opener_.Open(arrival.datagram, HostOf(arrival.way.remote), unix_s);
@@ -127,8 +138,8 @@ std::optional<DatagramAnswerer::Call> DatagramAnswerer::OnPiece(const std::share
     Forget(key);
     return std::nullopt;
   }
-  exchange.arriving.reset();
   StopKeeping(exchange);
+  exchange.arriving.reset();
   working_bytes_ += exchange.bytes;
   whole->arrived = arrival.arrived;
   return Call{session, *std::move(whole)};
@@ -226,7 +237,8 @@ void DatagramAnswerer::Keep(Exchange& exchange, size_t bytes, Time until) {
   const Key key(exchange.session.get(), exchange.terms.call);
   StopKeeping(exchange);
   try {
-    exchange.expiry = expiries_.emplace_hint(expiries_.end(), until, key);
+    Expiries& expiries = exchange.arriving ? unfinished_ : expiries_;
+    exchange.expiry = expiries.emplace_hint(expiries.end(), until, key);
   } catch (const std::bad_alloc&) {
     exchanges_.erase(key);  // or it would never expire
     throw;
@@ -237,7 +249,7 @@ void DatagramAnswerer::Keep(Exchange& exchange, size_t bytes, Time until) {
 
 void DatagramAnswerer::StopKeeping(Exchange& exchange) {
   if (!exchange.expiry) return;
-  expiries_.erase(*std::exchange(exchange.expiry, std::nullopt));
+  (exchange.arriving ? unfinished_ : expiries_).erase(*std::exchange(exchange.expiry, std::nullopt));
   kept_bytes_ -= exchange.bytes;
 }
 
@@ -248,11 +260,15 @@ void DatagramAnswerer::Forget(Key key) {
 }
 
 void DatagramAnswerer::Trim() {
-  while (kept_bytes_ > most_bytes_) Forget(expiries_.begin()->second);
+  // The newest may be about to finish.
+  while (kept_bytes_ > most_bytes_)
+    Forget((unfinished_.size() > 1 || expiries_.empty() ? unfinished_ : expiries_).begin()->second);
 }
 
 void DatagramAnswerer::Expire(Time now) {
-  while (!expiries_.empty() && expiries_.begin()->first <= now) Forget(expiries_.begin()->second);
+  for (const Expiries* expiries : {&expiries_, &unfinished_}) {
+    while (!expiries->empty() && expiries->begin()->first <= now) Forget(expiries->begin()->second);
+  }
 }
 
 void DatagramAnswerer::EndTheIdle() {

@@ -49,6 +49,8 @@ class DatagramAnswerer {
   // Of the calls that await Answer().
   size_t working_bytes() const { return working_bytes_; }
 
+  // As the opener's. If the cluster is another, it also forgets every call.
+  void Follow(std::shared_ptr<const EntryRules> rules);
   // Returns the call that the datagram completes, if any.
   std::optional<Call> Receive(const Arrival& arrival, Time now, int64_t unix_s);
   void Answer(const Session& session, WholeFrame reply, Time now);
@@ -100,7 +102,9 @@ class DatagramAnswerer {
   const size_t most_bytes_;
   Outbox outbox_;
   std::unordered_map<Key, Exchange, Hash> exchanges_;
-  Expiries expiries_;
+  Expiries expiries_;  // of replies
+  // Apart, so that calls which are never finished, and so never counted, push out no reply.
+  Expiries unfinished_;
   size_t kept_bytes_ = 0;
   size_t working_bytes_ = 0;
   uint16_t replies_ = 0;

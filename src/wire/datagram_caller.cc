@@ -137,7 +137,7 @@ void DatagramCaller::OnSlice(Calls::iterator place, const ReplyText& label, std:
 
 void DatagramCaller::OnNote(Calls::iterator place, const ReplyText& label, Time now) {
   Call& call = place->second;
-  if (label.kind == ReplyKind::kRefused) events_.push_back({Event::Kind::kRenewPass, call.peer});
+  if (label.kind == ReplyKind::kRefused) events_.push_back({Event::Kind::kRefused, call.peer});
   if (label.kind == ReplyKind::kRefused || label.kind == ReplyKind::kTooLarge) return GiveUp(place);
   if (label.round != call.round || call.is_waiting || call.has_ended_round) return;
   if (label.kind == ReplyKind::kWorking) {

@@ -35,7 +35,8 @@ class DatagramCaller {
       kReply,      // in `frame`
       kGivenUp,    // The call is in `frame.payload`, and must go by stream.
       kDoubt,      // The route may have stopped working.
-      kRenewPass,  // It has ended, or is about to.
+      kRenewPass,  // It is about to end.
+      kRefused,    // It has.
     };
     Kind kind = Kind::kReply;
     PeerId peer = 0;

@@ -248,6 +248,35 @@ TEST(DatagramAnswerer, SendsOneReplyOnlySoManyTimes) {
   EXPECT_EQ(net.slices_sent, 8 * kSlices);
 }
 
+TEST(DatagramAnswerer, CallsThatAreNeverFinishedPushOutNoReply) {
+  TestExchange net(size_t{256} << 10, /*most_kept=*/size_t{1} << 20);
+  net.network = Losing(/*calls=*/false, {0});
+  net.Send(kCallBytes, kReplyBytes);
+  net.After(2 * kDelay, [&] {
+    PieceText piece{
+        .piece_bytes = 4096, .slice_bytes = kSliceBytes, .credit = 1, .frame_bytes = kMostCallBytes};
+    for (piece.call = 100; piece.call < 200; ++piece.call)
+      net.Deliver(SealedCall(*net.route.sender, std::as_bytes(std::span(&piece, 1))));
+  });
+  net.Run();
+  EXPECT_EQ(net.replies.size(), 1U);
+  EXPECT_EQ(net.served, 1U);
+}
+
+TEST(DatagramAnswerer, ACallThatIsWorkingWhenTheClusterChangesIsNotAnswered) {
+  TestExchange net;
+  net.work = 1ms;
+  net.Send(kCallBytes, kReplyBytes);
+  net.After(2 * kDelay, [&] {
+    TestPasses other;
+    other.Update(Time(), TestPasses::kServer, /*cluster=*/1);
+    net.answerer.Follow(other.Rules());
+  });
+  net.Run();
+  EXPECT_EQ(net.served, 1U);
+  EXPECT_EQ(net.slices_sent, 0U);
+}
+
 // Whatever the network does, each call ends once. Up to a loss of 2%, that is with its reply.
 TEST(DatagramCaller, ThroughLossReorderingDuplicatesAndDamage) {
   for (uint64_t seed = 0; seed < 300; ++seed) {

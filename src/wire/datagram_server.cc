@@ -53,7 +53,7 @@ class DatagramServer::Worker final : public EventLoop::Watcher, public std::enab
     });
   }
   void Follow(const std::shared_ptr<const EntryRules>& rules) {
-    Post([this, rules] { answerer_.opener().Follow(rules); });
+    Post([this, rules] { answerer_.Follow(rules); });
   }
   void Stop() {
     loop_.Call([this] { Close(); });
@@ -115,7 +115,7 @@ class DatagramServer::Worker final : public EventLoop::Watcher, public std::enab
   }
 
   // It learns of new secrets a moment after its cluster's ID has changed.
-  bool IsOutdated() { return answerer_.opener().rules().secrets.cluster() != security_.identity().changes(); }
+  bool IsOutdated() { return answerer_.opener().rules().secrets.cluster() != watch_.Current(); }
 
   // While the link takes no more, calls wait in the socket, and so count as load.
   void OnEvents(uint32_t /*events*/) override {
@@ -165,7 +165,7 @@ class DatagramServer::Worker final : public EventLoop::Watcher, public std::enab
 
   void Flush() {
     Outbox& outbox = answerer_.outbox();
-    if (outbox.empty()) return;
+    if (outbox.empty() && !is_blocked_) return;
     IsOutdated() ? outbox.Drop(outbox.trains().size()) : socket_->Send(outbox);
     if (const bool is_blocked = !outbox.empty(); is_blocked_ != is_blocked) {
       is_blocked_ = is_blocked;
@@ -187,6 +187,7 @@ class DatagramServer::Worker final : public EventLoop::Watcher, public std::enab
   std::mutex mutex_;
   std::unique_ptr<DatagramSocket> socket_;  // Null once closed, which is done under mutex_.
   DatagramAnswerer answerer_;
+  ClusterWatch watch_{security_};
   std::atomic<bool> is_blocked_ = false;
   EventLoop::Timer timer_;
   int64_t ticks_ = 0;
@@ -273,8 +274,8 @@ void DatagramServer::UpdateRules() {
   bool has_changed = std::exchange(keys_, keys) != keys;
   if (has_changed) rules_.trust.Replace(Trust::JudgeBy(keys), now);
   has_changed |= rules_.trust.Age(now);
-  has_changed |= rules_.secrets.Update(now, CertificateMark::Of(keys ? keys->own : Grant()),
-                                       security_.identity().changes());
+  has_changed |=
+      rules_.secrets.Update(now, CertificateMark::Of(keys ? keys->own : Grant()), watch_.Current());
   if (!has_changed) return;
   const auto rules = std::make_shared<const EntryRules>(rules_);
   for (const auto& worker : workers_) worker->Follow(rules);

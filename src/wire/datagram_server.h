@@ -50,6 +50,7 @@ class DatagramServer {
   std::vector<std::shared_ptr<Worker>> workers_;
   std::optional<Issuer> issuer_;
   std::shared_ptr<const Keys> keys_;
+  ClusterWatch watch_{security_};
   EntryRules rules_;
   uint64_t permits_ = 0;
   EventLoop::Timer timer_;

@@ -51,7 +51,7 @@ DatagramTransport::DatagramTransport(EventLoop& loop, PassBook& book, Transport:
       streams_(make_streams(*this)),
       watcher_(std::make_shared<Watcher>(this)),
       buffer_bytes_(buffer_bytes),
-      cluster_(book.security().identity().changes()) {
+      cluster_(watch_.Current()) {
   book.Watch(this, [&loop, watcher = watcher_] {
     loop.Post([watcher] {
       if (watcher->transport == nullptr) return;
@@ -254,6 +254,9 @@ void DatagramTransport::HandOver() {
           book_.Doubt(link.server.info.address, link.ticket);
         }
         break;
+      case DatagramCaller::Event::Kind::kRefused:
+        if (link.route.sender) FailCheck(event.peer, Now());
+        break;
       case DatagramCaller::Event::Kind::kDoubt:
         if (link.phase == Phase::kResting && link.route.sender)
           Await(link, Phase::kResting, std::min(link.due, link.checked + kLeastCheckInterval));
@@ -289,7 +292,7 @@ void DatagramTransport::Transmit() {
 
 // At once, as a connection to another cluster ends.
 void DatagramTransport::FollowCluster() {
-  const uint64_t cluster = book_.security().identity().changes();
+  const uint64_t cluster = watch_.Current();
   if (std::exchange(cluster_, cluster) != cluster) FollowBook();
 }
 

@@ -112,6 +112,7 @@ class DatagramTransport final : public Transport, private Transport::Listener {
   sa_family_t family_ = AF_UNSPEC;
   std::vector<Link> links_;  // by PeerId
   std::vector<PeerId> opened_;
+  ClusterWatch watch_{book_.security()};
   uint64_t cluster_;
   uint32_t checks_ = 0;
   bool seems_blocked_ = false;  // A check has failed, and no link has datagrams.

@@ -246,6 +246,17 @@ TEST_F(DatagramTransportTest, OnceEitherSideBelongsToAnotherClusterNoCallIsAnswe
   }
 }
 
+TEST_F(DatagramTransportTest, AnUpgradeOfTheCatalogEndsNoPass) {
+  StartAll();
+  const Permit before = reader_->book().Find(node_->address()).ticket->permit;
+  node_->security.identity().SetCatalogLevel(kHighestLevel);
+  BlockingRpc router(Load("router", Role::kRouter));
+  EXPECT_EQ(router.CallMessage<PermitReply>(node_->address(), kGetPermit, Empty(), TestReader::kPatience)
+                ->permit.secret,
+            before.secret);
+  EXPECT_TRUE(AnswersByDatagram(*reader_));
+}
+
 TEST_F(DatagramTransportTest, AReplySaysThatItsServerWasCutOffWhenItBegan) {
   StartAll();
   node_->heals_while_answering = true;

@@ -19,6 +19,7 @@ constexpr size_t kMostFetches = 32;
 
 Result<Pass> PassFor(const Connection& reader, const std::string& model) {
   const ModelScope& scope = reader.peer_models();
+  if (model == "*" && !scope.all()) return Error(Code::kPermissionDenied, "this needs rights to all models");
   SHEAF_TRY(model == "*" ? Status() : ValidateModelName(model));
   SHEAF_TRY(scope.Check(model));
   SHEAF_ASSIGN(const SocketAddress source, SocketAddress::Parse(reader.peer_host() + ":0"));
@@ -60,7 +61,7 @@ Result<Passes> Issuer::Issue(const GetPasses& request, const Connection& reader)
   SHEAF_ASSIGN(const Pass pass, PassFor(reader, request.model));
   const Time now = Now();
   const auto is_unknown = [&](const GetPasses::Server& asked) { return !members_.contains(asked.address); };
-  if (cluster_ != security_.identity().changes() ||
+  if (cluster_ != watch_.Current() ||
       (now >= listed_ + kLeastListInterval && std::ranges::any_of(request.servers, is_unknown))) {
     Review();
   }
@@ -95,7 +96,7 @@ void Issuer::Tick() {
 
 void Issuer::Review() {
   listed_ = Now();
-  const uint64_t cluster = security_.identity().changes();
+  const uint64_t cluster = watch_.Current();
   if (std::exchange(cluster_, cluster) != cluster) members_.clear();
   // A permit names the certificate that it was fetched with.
   const std::shared_ptr<const Keys> keys = security_.keys();

@@ -8,6 +8,7 @@
 
 #include "net/rpc_client.h"
 #include "net/server.h"
+#include "wire/cluster_watch.h"
 #include "wire/pass_messages.h"
 
 namespace sheaf {
@@ -50,6 +51,7 @@ class Issuer {
   std::map<std::string, Member> members_;
   Time listed_;
   std::shared_ptr<const Keys> keys_;
+  ClusterWatch watch_{security_};
   uint64_t cluster_ = 0;
   size_t fetching_ = 0;
   Grant answerer_;

@@ -6,6 +6,7 @@
 #include <sys/random.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 
 #include "net/keyring.h"
@@ -39,9 +40,12 @@ std::optional<PassKey> Expand(const PassKey& key, std::string_view label, ByteSp
       OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_KEY, const_cast<std::byte*>(key.data()), key.size()),
       OSSL_PARAM_construct_octet_string(OSSL_KDF_PARAM_INFO, info.data(), info.size()),
       OSSL_PARAM_construct_end()};
-  const std::unique_ptr<EVP_KDF, decltype(&EVP_KDF_free)> function(
-      EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr), EVP_KDF_free);
-  const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> context(EVP_KDF_CTX_new(function.get()),
+  static std::atomic<EVP_KDF*> function = nullptr;  // never freed
+  if (function == nullptr) {
+    EVP_KDF* const fetched = EVP_KDF_fetch(nullptr, OSSL_KDF_NAME_HKDF, nullptr);
+    if (EVP_KDF* none = nullptr; !function.compare_exchange_strong(none, fetched)) EVP_KDF_free(fetched);
+  }
+  const std::unique_ptr<EVP_KDF_CTX, decltype(&EVP_KDF_CTX_free)> context(EVP_KDF_CTX_new(function),
                                                                           EVP_KDF_CTX_free);
   PassKey derived{};
   if (!context || EVP_KDF_derive(context.get(), reinterpret_cast<uint8_t*>(derived.data()), derived.size(),

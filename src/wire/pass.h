@@ -135,7 +135,7 @@ class Secrets {
   using Draw = std::function<void(std::span<std::byte>)>;
 
   // Call it every second or so. It draws a new secret when the newest is due or the server's certificate is
-  // another, and drops all when `cluster`, which counts changes of the cluster's ID, is another. Returns
+  // another, and drops all when `cluster`, which stands for the cluster's ID, is another. Returns
   // whether anything changed.
   bool Update(Time now, const CertificateMark& own, uint64_t cluster, const Draw& draw = DrawSecret);
 

@@ -36,7 +36,7 @@ PassBook::PassBook(EventLoop& loop, const Security& security, std::string model)
     : loop_(loop),
       security_(security),
       model_(std::move(model)),
-      cluster_(security.identity().changes()),
+      cluster_(watch_.Current()),
       keys_(security.keys()),
       trust_(Trust::JudgeBy(keys_)) {
   Reconnect();
@@ -113,7 +113,7 @@ void PassBook::Announce() const {
 }
 
 void PassBook::DropIfClusterChanged() {
-  const uint64_t cluster = security_.identity().changes();
+  const uint64_t cluster = watch_.Current();
   if (std::exchange(cluster_, cluster) == cluster) return;
   for (Record& record : records_ | std::views::values) record = {.entry = {.is_pending = true}};
   RunSoon();

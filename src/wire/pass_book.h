@@ -10,6 +10,7 @@
 
 #include "model/view.h"
 #include "net/rpc_client.h"
+#include "wire/cluster_watch.h"
 #include "wire/pass_messages.h"
 
 namespace sheaf {
@@ -100,6 +101,7 @@ class PassBook {
   std::map<std::string, Record> records_;
   std::map<const void*, std::function<void()>> watchers_;
   Time runs_at_ = kNever;
+  ClusterWatch watch_{security_};
   uint64_t cluster_;
   std::shared_ptr<const Keys> keys_;
   Trust trust_;

@@ -51,7 +51,7 @@ std::unique_ptr<Sender> Sender::Make(const Permit& permit, std::string_view pass
 Sender::~Sender() { Erase(keys_); }
 
 bool Sender::SealCall(Cipher& cipher, std::span<const ByteSpan> text, uint32_t replies, std::byte* to) {
-  if (replies >= kMostDatagrams - datagrams_) return false;
+  if (replies >= kMostDatagrams - datagrams_ || guard_.forked()) return false;
   datagrams_ += 1 + replies;
   const CallHead head{.pass_bytes = static_cast<uint16_t>(credential_.size() - kPassAt), .number = number_++};
   Store(to, head);

@@ -14,6 +14,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "base/fork_gate.h"
 #include "wire/pass.h"
 
 namespace sheaf {
@@ -68,7 +69,7 @@ class Sender {
   // New calls should then have a new sender. Those that are open can still finish.
   bool is_worn() const { return datagrams_ >= kMostDatagrams / 2; }
 
-  // Writes a whole datagram, which asks for at most so many `replies`.
+  // Writes a whole datagram, which asks for at most so many `replies`. It fails in a forked child.
   [[nodiscard]] bool SealCall(Cipher& cipher, std::span<const ByteSpan> text, uint32_t replies,
                               std::byte* to);
   // `to` is as for Aead::Open(). The caller must take each slice once, and only for a call that is open.
@@ -79,6 +80,7 @@ class Sender {
 
   const std::string credential_;  // the permit, the ID and the pass
   SenderKeys keys_;
+  const ProcessGuard guard_;  // A child would repeat its parent's nonces.
   uint32_t number_ = 0;
   uint32_t datagrams_ = 0;
 };

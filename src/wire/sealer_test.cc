@@ -1,6 +1,8 @@
 #include "wire/sealer.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "base/file.h"
 #include "net/keyring.h"
@@ -185,6 +187,15 @@ TEST_F(SealerTest, ASenderWearsOutAndThenStopsCountingTheRepliesThatItAsksFor) {
   EXPECT_TRUE(SealedCall(*sender_, {}, kHalf).empty());
   EXPECT_FALSE(SealedCall(*sender_, {}, kHalf - 1).empty());
   EXPECT_TRUE(SealedCall(*sender_, {}, 0).empty());
+}
+
+TEST_F(SealerTest, AForkedChildSealsNothing) {
+  const pid_t child = fork();
+  if (child == 0) _exit(Call().empty() ? 0 : 1);
+  int status = -1;
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(Judge(Call()), Verdict::kServe);
 }
 
 TEST_F(SealerTest, APassOutlivesOneRotationAndEndsWithTheSecond) {
