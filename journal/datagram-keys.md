@@ -1,6 +1,6 @@
 # Keys for datagrams
 
-2027-01-10. [src/wire/README.md](../src/wire/README.md) has the construction, and `src/wire/pass.h` and `sealer.h` the code. **Nobody but its author has reviewed it yet.**
+2027-01-10. [src/wire/README.md](../src/wire/README.md) has the construction, and `src/wire/pass.h` and `sealer.h` the code.
 
 ## The problem
 
@@ -35,3 +35,21 @@ Callers' and models' names travel in the clear. Secrets and sender keys are eras
 - Both kinds of datagram equal those of a Python implementation that has its own AES and GCM. It agreed at the first try. The same author wrote both, so it checks the page against the code, and not the design.
 - Every single bit of a call and of a reply is flipped, and each is cut at every length.
 - `sealer_fuzz` holds the keys, and checks that nothing is served but what was sealed, from its host, once, and while trusted.
+
+## Review
+
+By a model that did not write the code. It read all of `src/wire` against the first proposal, and ran nothing, so each finding comes from reading.
+It found no hole in the derivation, the nonces, the order of tag and use, the replay window, the bounds of pieces and slices, or the limits on amplification.
+The differences from the proposal are sound. A reply is bound to its call only by the call's number, so **a sender must never see a number twice**; `Contacts` counts them up.
+
+| Finding | Outcome |
+|---|---|
+| A change of the catalog's level counted as a change of cluster. At the end of an upgrade, all nodes would have fallen silent and dropped their secrets together. | Fixed |
+| Only a comment kept a forked child from repeating its parent's nonces. | Fixed |
+| First pieces of calls that never finished met no limit, and pushed other readers' replies out. | Fixed: they are evicted first |
+| A call that was working when the cluster changed could still be answered. | Fixed. The first fix would have left a thread with a full link spinning, which a second reading caught. |
+| A refused pass stayed in use if its issuer gave it again, so each call went twice. | Fixed, with no test |
+| A certificate with the pattern `**` could get a pass for all models. | Fixed, with no test |
+| Each new sender ID, and each bad tag under a known secret's name, costs a serving thread three derivations, with no limit. | Cheaper, and still open |
+| Issuers' and passes' keys are freed, and not wiped. | Open |
+| A call whose dispatch runs out of memory is said to be working for up to a minute. | Open; the flight hedges |
