@@ -47,6 +47,13 @@ int ChooseHttp2(SSL* /*ssl*/, const uint8_t** chosen, uint8_t* size, const uint8
   return SSL_TLSEXT_ERR_OK;
 }
 
+SSL_CTX* MakeContext() try {
+  return SSL_CTX_new_ex(LeanLibrary(), nullptr, TLS_method());
+} catch (const std::bad_alloc&) {
+  EndOpenSslLoan();
+  throw;
+}
+
 void FreeContext(SSL_CTX* context) {
   const HoldForks hold;
   if (IsOpenSslGone()) return;
@@ -66,7 +73,7 @@ std::string TakeTlsError() {
 
 Result<std::shared_ptr<ssl_ctx_st>> TlsStream::NewContext() {
   SHEAF_TRY(PrepareOpenSsl());
-  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new_ex(LeanLibrary(), nullptr, TLS_method()), FreeContext);
+  const std::shared_ptr<SSL_CTX> owner(MakeContext(), FreeContext);
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) != 1 ||
