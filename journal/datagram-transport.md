@@ -41,10 +41,11 @@ A real one must cope with a 208 KiB socket buffer, calls of several datagrams, l
 
 A real client on flights, with `SHEAF_TRANSPORT=datagram`, made 390 lookups of 4,000 rows in each of four ways, at an MTU of 1,500 with no offloads: direct,
 routed, with 0.5% of packets lost, and with UDP blocked. None failed or was wrong. The first three sent no call by stream. That was one run, with a deadline of 5 s.
+One short run of the checker, with 40 faults and every process on flights and datagrams, kept every promise. The fuzzers have had only 46 s and 91 s.
 
 ## Open, before it can be the default
 
-- The comparison with streams, on separate machines too. The checker has not run over datagrams, and no test in CI has flights use them.
+- The comparison with streams, on separate machines too. No test in CI has flights use datagrams.
 - Nothing limits the derivations that bad tags cause: three HKDFs, on a serving thread, for each datagram that names a live secret.
 - When UDP is cut under a running reader, lookups with short deadlines miss for about 230 ms and a handshake. Those with longer deadlines only wait.
 - Every reply wakes the reader, since one socket cannot mute some peers. That cost the prototype 41 us a lookup.
