@@ -100,8 +100,12 @@ class Node {
       tally.Add(batch);
       Timed([&] { SHEAF_CHECK(store_->Append(key, "writer", sequence, {&batch, 1}).ok()); });
     }
-    const SealSpec spec{
-        key, newest_, Key(newest_ - 1), key, {{"t", row_bytes_, action}}, {{"writer", {tally}}}};
+    const SealSpec spec{key,
+                        newest_,
+                        Key(newest_ - 1),
+                        key,
+                        {{"t", row_bytes_, action}},
+                        {{"writer", PackedTallies(std::vector{tally})}}};
     Timed([&] { SHEAF_CHECK(store_->Seal(spec).ok()); });
     Timed([&] {
       store_->CloseDraft(key);
