@@ -224,11 +224,13 @@ void Driver::EndTurn() {
   AwaitInbox();
 }
 
-// A slow callback is load, whatever its lookup counted for.
 void Driver::HandOver() {
   if (!dispatcher_->has_answers()) return;
-  load_.fetch_add(tuning::kFullFlightBytes / 8, std::memory_order_relaxed);
-  dispatcher_->HandOver(Now());
+  const Time now = Now();
+  load_.store(dispatcher_->bytes_in_flight(), std::memory_order_relaxed);
+  in_callbacks_since_.store(now, std::memory_order_relaxed);
+  dispatcher_->HandOver(now);
+  in_callbacks_since_.store(kNever, std::memory_order_relaxed);
 }
 
 void Driver::AwaitInbox() {

@@ -56,8 +56,12 @@ class Driver final : private Transport::Listener {
   void Stop();
 
   EventLoop& loop() const { return *loop_; }
-  // Roughly, the bytes of the answers that it owes.
-  size_t load() const { return load_.load(std::memory_order_relaxed); }
+  // Roughly, the bytes of the answers that it owes. Callbacks count a byte for each nanosecond that they
+  // have been running, so a thread that is held up comes after one that is about to finish.
+  size_t load(Time now) const {
+    const Time since = std::min(now, in_callbacks_since_.load(std::memory_order_relaxed));
+    return load_.load(std::memory_order_relaxed) + ((now - since) / 1ns);
+  }
 
  private:
   void OnOpen(PeerId peer) override;
@@ -102,6 +106,7 @@ class Driver final : private Transport::Listener {
 
   std::atomic<bool> has_sitter_ = false;  // Until it has left, another could take the word that unseats it.
   std::atomic<size_t> load_ = 0;
+  std::atomic<Time> in_callbacks_since_ = kNever;
   std::mutex mutex_;
   Lookups inbox_;                         // guarded by mutex_
   std::shared_ptr<const Routes> routes_;  // guarded by mutex_; not yet passed on

@@ -28,8 +28,8 @@ Driver& DriverPool::Choose(Time now) {
       now - chosen_at < 2 * tuning::kBoardingWindow)
     return *chosen_.load(std::memory_order_relaxed);
   // The caller's own thread needs no waking, so it wins while it is nearly idle.
-  const auto cost = [own = EventLoop::Current()](const std::unique_ptr<Driver>& driver) {
-    return driver->load() + (&driver->loop() == own ? 0 : tuning::kFullFlightBytes / 4);
+  const auto cost = [now, own = EventLoop::Current()](const std::unique_ptr<Driver>& driver) {
+    return driver->load(now) + (&driver->loop() == own ? 0 : tuning::kFullFlightBytes / 4);
   };
   Driver& least = **std::ranges::min_element(drivers_, {}, cost);
   chosen_.store(&least, std::memory_order_relaxed);
