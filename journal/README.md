@@ -33,7 +33,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
-| [verdicts-and-their-evidence](verdicts-and-their-evidence.md) | 2027-01-09 | A reader's outage follows from present facts, it keeps a model from its first answer, and its searches back off. | `src/engine/directory.h` | Stands |
+| [verdicts-and-their-evidence](verdicts-and-their-evidence.md) | 2027-01-09 | A reader's outage follows from present facts, it keeps a model from its first answer, and its searches back off. | `src/view/directory.h` | Stands |
 | [view-simulation](view-simulation.md) | 2027-01-09 | A simulation runs the real `Directory`, and compares running readers with new ones. | `tests/view_sim` | Stands |
 | [flights](flights.md) | 2027-01-10 | One state machine takes a lookup to its answer, and a reader is its own last router. | `src/flight`, `src/driver` | Stands |
 | [datagram-keys](datagram-keys.md) | 2027-01-10 | A server derives each reader's keys from its own secret, and judges three certificates for each pass. | `src/wire/pass.h` | Stands |
@@ -94,7 +94,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [publishing-beside-lookups](publishing-beside-lookups.md) | 2027-01-08 | Catalogs are decoded and written below the serving threads' priority. | `src/shard/controller_link.h` | Stands |
 | [one-cache-for-all-readers](one-cache-for-all-readers.md) | 2027-01-07 | Routers learn what is hot, and tell clients. | `src/cache` | Stands |
 | [a-cache-that-pays](a-cache-that-pays.md) | 2027-01-08 | A quiet client caches only what saves much, or crowds a shard. | `src/cache/hot_list.h` | Stands |
-| [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/engine/cache_filler.h` | Stands |
+| [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/hot/cache_filler.h` | Stands |
 | [tracing-a-cut-over](tracing-a-cut-over.md) | 2027-01-07 | Clients prepare one by one and switch together; catalogs go out in turns. | `src/model/version_news.h`, `src/control/leader.h` | Stands, at [the leader's moment](one-moment-for-a-cut-over.md) |
 | [cut-over-grace](cut-over-grace.md) | 2027-01-07 | Servers tell of a version before they require it. | `src/model/version_news.h` | Stands, with [other times](one-moment-for-a-cut-over.md) |
 | [cut-over-stalls](cut-over-stalls.md) | 2027-01-05 | Catalogs were paced by host. | Gone | Replaced by [turns](tracing-a-cut-over.md) |
@@ -112,7 +112,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | 2027-01-07 | The planner minimises a quiet client's calls. | `src/planner` | Stands |
 | [ending-the-waiting](ending-the-waiting.md) | 2027-01-08 | What the changes to the read path gain together, and shorter bursts in the gather. | `src/store/gather.cc`, `bench/perf.py` | Stands |
 | [first-bursts](first-bursts.md) | 2027-01-09 | New buffers are touched before a socket is read into them, and a rebalance corrects a guessed plan. | `src/base/bytes.cc`, `src/planner` | Stands |
-| [every-shape](every-shape.md) | 2027-01-08 | Cores are split by measured load, and repeats within a lookup make no ID hot. | `bench/shape.h`, `src/planner`, `src/engine/hot_list_keeper.h` | Stands |
+| [every-shape](every-shape.md) | 2027-01-08 | Cores are split by measured load, and repeats within a lookup make no ID hot. | `bench/shape.h`, `src/planner`, `src/hot/hot_list_keeper.h` | Stands |
 | [cheaper-calls-by-plan](cheaper-calls-by-plan.md) | 2027-01-07 | Quiet clients gather on one replica, and the first plan may have lanes. | `src/engine/replica_gathering.h`, `src/planner` | Stands |
 | [lanes-against-plain-hashing](lanes-against-plain-hashing.md) | 2027-01-05 | Lanes pay, though routers merge calls. | `src/planner` | Stands; its threshold does not |
 | [placement-planner](placement-planner.md) | 2027-01-05 | Lanes and split plans spend memory to save calls. | `src/planner` | Objective [replaced](plans-for-quiet-rankers.md) |
@@ -168,7 +168,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [losses-audited](losses-audited.md) | 2027-01-10 | What became of each loss that was listed, seen or suspected at `cb1553f8`. | | Stands |
 | [cold-starts](cold-starts.md) | 2027-01-08 | A restarted witness catches up before it counts, and a cold start moves the numbers to the clock. | `src/control/proof.h`, `src/control/numbering.h` | Stands |
 | [founding-on-request](founding-on-request.md) | 2027-01-08 | Clusters are named, and only `sheaf init` founds one. | `src/control/init.h`, `src/cluster/local_init.h` | Stands |
-| [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/engine/cluster_judge.h` | Stands |
+| [a-restore-makes-a-new-cluster](a-restore-makes-a-new-cluster.md) | 2027-01-08 | Restored disks are stamped with a new founding, which readers follow. | `src/control/restore.h`, `src/view/cluster_judge.h` | Stands |
 | [ordering-commands](ordering-commands.md) | 2027-01-07 | Each command is recorded, so a late copy does nothing. | `src/control/commands.h` | Stands |
 | [tickets](tickets.md) | 2027-01-07 | Tickets order the attempts at a draft or a part. | `src/control` | Stands |
 | [level-three](level-three.md) | 2027-01-07 | The level rises without stopping a rolling upgrade. | `src/control/catalog_store.h` | Replaced by [level 4](level-four.md) |
@@ -217,7 +217,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [recording-every-interface](recording-every-interface.md) | 2027-01-09 | The promises were checked from outside, through all eight interfaces. | `tests/checker` | Stands |
-| [recording-marks-and-restores](recording-marks-and-restores.md) | 2027-01-08 | A router vouches for no view that outranks its nodes'. | `src/engine/currency.h` | Stands |
+| [recording-marks-and-restores](recording-marks-and-restores.md) | 2027-01-08 | A router vouches for no view that outranks its nodes'. | `src/view/currency.h` | Stands |
 | [a-strict-checker](a-strict-checker.md) | 2027-01-07 | CI's checker judges freshness, deadlines and owed lookups. | `tests/checker` | Stands |
 | [stricter-simulation](stricter-simulation.md) | 2027-01-07 | The simulation judges deletions, commands, bases and memory. | `tests/sim` | Stands |
 | [simulation](simulation.md) | 2027-01-05 | The production control plane runs under seeded faults. | `tests/sim` | Stands |

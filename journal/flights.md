@@ -62,6 +62,42 @@ Now a flight asks for itself, and the thread only remembers who lately knew no b
 The seat is only for the healthy case. When the flight's first timer fires, or anything else wakes the loop, the thread takes over and the caller sleeps as before.
 So cancelling, closing, signals and cut-overs needed no new rule. An asynchronous caller already had two wake-ups a lookup, its own and the thread's. A blocking one had three, and now has two.
 
+## On sockets: no faster yet, and worse near the peak
+
+`kestrel` at 60 x 3 with TLS, on 24 cores of an otherwise idle Zen 3 machine: 9 for the rankers, 2 for the routers and the rest for the nodes. The variants took turns, three times.
+No answer was wrong. *Old* and *flights* are one build, which also has [sealed records](sealed-records.md), the shorter gather and [cheaper upkeep](upkeep-below-lookups.md). `experiments/flights/kestrel.sh` makes the runs.
+
+**Probes** of 3 s, with the pauses and 110 rankers, at `f4309187`. Each cell has the three runs' % on time, and then their median CPU for a request in us. 0.2.0's first round was void.
+
+| Requests/s | 0.2.0 | Old | Flights |
+|---|---|---|---|
+| 6,000 | void, 99.89, 100; 2,264 | 99.99, 100, 99.99; 1,849 | 99.47, 99.84, 99.85; 1,774 |
+| 8,000 | void, 99.10, 93.5; 2,396 | 99.98, 99.99, 99.99; 1,767 | 99.75, 99.76, 99.84; 1,665 |
+| 10,000 | void, 84.4, 89.8; 2,145 | 99.79, 99.87, 99.19; 1,625 | 99.80, 99.72, 99.72; 1,760 |
+| 12,000 | void, 48.7, 65.7 | 99.46, 99.45, 98.58; 1,612 | 85.5, 90.9, 86.9; 1,669 |
+| 14,000 | void, 30.2, 46.0 | 63.8, 70.3, 91.0 | 72.2, 75.5, 75.2 |
+
+**Full runs** at 10,000 requests/s, with all the trouble and 100 rankers, at `d0894471` and on new data.
+
+| | Passed | On time, % | The worst cut-over, % | CPU, us | Refused | Hedges, % of calls |
+|---|---|---|---|---|---|---|
+| 0.2.0, stopped early | 0 of 3 | 86.8, 78.8, 92.6 | | 2,127, 2,203, 2,114 | 600, 0, 50 | 0.9 to 1.5 |
+| Old | 1 of 3 | 99.34, 99.72, 99.10 | 97.7, 99.3, 94.1 | 1,753, 1,716, 1,745 | 0, 0, 279 | 0.4 to 0.5 |
+| Flights | 0 of 3 | 96.96, 97.45, 97.65 | 93.6, 92.6, 90.7 | 1,770, 1,782, 1,779 | 10,505, 8,164, 8,354 | 0.1 |
+
+Flights over [datagrams](datagram-transport.md), in probes of that build with loopback's large datagrams, had 97.5, 99.8 and 99.99% at 8,000/s, for 1,909 to 2,162 us. At 10,000/s they had 81 to 87%.
+
+- **I expected the plainer path to save about 100 us, and no saving shows.** Runs of one variant differ by more than that. The rankers' part is 605 to 619 us, against the old path's 602 to 616.
+  Both paths have the same inner loops, system calls and wake-ups for an asynchronous caller, and the benchmark has no blocking one. The seat is untimed.
+- **Flights lose 0.2% at low load in the first table.** That is about what the routers' pauses would cost with no hedge. A muted client reads no direct reply until it wakes, so it did not know that half had answered,
+  and set its timer for twice the delay. It now wakes at the earlier time. The second table has that fix, but no run isolates it.
+- **Flights refuse lookups that the old path answers.** Refusals are over half of their misses in the full runs, and they hedge a fifth as often. [The rules for overload](overload-rules.md) were chosen in simulation.
+  My guess, untested, is that a wait for a shared processor passes for a standing queue, and that a share below one then forbids the hedges that would have helped.
+  This must be settled before the switch.
+- **The nodes take over half of the CPU,** and the routers' cost is mostly for each cycle: 1.2 to 1.4 cores at 6,000/s, and 1.5 to 1.7 at 12,000. With one core for both routers, neither path carried 10,000/s on a busy Zen 5 machine. Those runs decided nothing else.
+
+The new path has about 4,600 lines as first landed, against the old one's 5,200, so the aim of two thirds is missed. Its constants are in `flight/tuning.h`.
+
 ## What the old tests showed
 
 The first draft passed 191 of the routers' 193 tests on sockets. That said less than it seemed to. The old runner's scripted cases, ported to the dispatcher, then failed 12 of 151.
@@ -74,6 +110,7 @@ Reading them had already shown two more gaps.
 | A call for no rows can wait a quarter of the deadline before another server is asked. | A wholly cached lookup must be hedged like any other. |
 | A server is new only while it is being dialled. | It is new until its first reply. Otherwise a short lookup is marked in doubt though a server with a lease was about to answer. |
 | A thread's load is its bytes in flight. | A lookup that had stepped aside counted for nothing, so its blocked callback drew further lookups to that thread. This failed only on a loaded machine. |
+| A fixed amount for running callbacks mends that. | A thread that was held up then tied with one that was about to finish. Callbacks count by how long they have run. |
 | Two sitters can share the descriptor that unseats them. | The second can read the first one's wake-up. Found by reading; the seat stays taken until the first has left. |
 
 ### Tests that named a mechanism which is gone
@@ -87,5 +124,7 @@ Reading them had already shown two more gaps.
 | A stepped-aside lookup's callback is load | `Routers.AClientPassesOverAThreadThatIsHeldUp`, on sockets |
 | After a refusal for a caller's limit, the other shards are spared for 200 ms | Not kept. Each server still enforces the limit. |
 | A routed lookup leaves its room if the client itself finds a shard silent | Not kept. It was the narrow half of a known gap, whose test stays. |
+
+[A review](changes-reviewed-for-0.3.0.md#the-port-to-flights) found eight more changes that this list lacks, most of them weaker. The first now allows 20 ms, where the old test allowed 10. The others stand.
 
 The scripted tests of `HedgedCaller` are not ported yet, since the rules for hedging were changing under them.
