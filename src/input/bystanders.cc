@@ -129,7 +129,7 @@ class Suspicion {
     if (fits(0)) return true;
     if (other.role != nullptr || (other.layout && !IsFlat(*other.layout) && HoldsWeights(*other.layout)))
       return false;
-    if (fits(1)) return true;
+    if (fits(1) && !(other.layout && HoldsWeights(*other.layout))) return true;
     return SpeaksOfOffsets(words) ||
            (!other.lengths->empty() && SpeaksOfIds(words) && (named || words.size() == 1));
   }
