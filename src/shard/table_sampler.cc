@@ -36,7 +36,8 @@ void TableSampler::Export(const Catalog& catalog) {
                (table.second.empty() || version.manifest.FindTable(table.second));
       });
     };
-    has_news_ |= std::erase_if(tables_, is_gone) > 0;
+    // With no table, the metrics are still described.
+    has_news_ |= std::erase_if(tables_, is_gone) > 0 || tables_.empty();
   }
   if (!std::exchange(has_news_, false)) return;
   std::map<std::string, uint64_t> ids;
