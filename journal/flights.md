@@ -90,7 +90,8 @@ Flights over [datagrams](datagram-transport.md), in probes of that build with lo
 - **I expected the plainer path to save about 100 us, and no saving shows.** Runs of one variant differ by more than that. The rankers' part is 605 to 619 us, against the old path's 602 to 616.
   Both paths have the same inner loops, system calls and wake-ups for an asynchronous caller, and the benchmark has no blocking one. The seat is untimed.
 - **Flights lose 0.2% at low load in the first table.** That is about what the routers' pauses would cost with no hedge. A muted client reads no direct reply until it wakes, so it did not know that half had answered,
-  and set its timer for twice the delay. It now wakes at the earlier time. The second table has that fix, but no run isolates it.
+  and set its timer for twice the delay. It now wakes at the earlier time while it awaits a router. No run isolates that fix.
+  The second table's build did so for calls to nodes too, and the simulation's direct path then missed its p99.9 with gusts and lost packets. So a straggling node is still found late by a muted client, and that target has little margin.
 - **Flights refuse lookups that the old path answers.** Refusals are over half of their misses in the full runs, and they hedge a fifth as often. [The rules for overload](overload-rules.md) were chosen in simulation.
   My guess, untested, is that a wait for a shared processor passes for a standing queue, and that a share below one then forbids the hedges that would have helped.
   This must be settled before the switch.

@@ -116,13 +116,13 @@ bool Call::PayForHedge(Time now) {
          flight_.context().hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now);
 }
 
-// Its siblings' replies may lie unread until the thread wakes, so that is as soon as they could matter.
+// While a router is awaited, the nodes' replies lie unread. So the thread wakes as soon as they could matter.
 Time Call::HedgeAt(Time now) const {
   const FlightContext& context = flight_.context();
   if (!context.defences) return kNever;
   Hedging::Wait wait = wait_;
   wait.half_answered_at = now;
-  if (const Time soonest = context.hedging.DueAt(wait); now < soonest) return soonest;
+  if (const Time soonest = context.hedging.DueAt(wait); is_routed() && now < soonest) return soonest;
   wait.half_answered_at = flight_.half_answered_at();
   return context.hedging.DueAt(wait);
 }

@@ -103,11 +103,14 @@ TEST_F(FlightTest, ALookupThatWasCancelledOnItsWayDoesNotWaitForRoom) {
   EXPECT_EQ(asked.code(), Code::kCancelled);
 }
 
-TEST_F(FlightTest, AThreadWakesInTimeToHedgeAStragglerThoughItHasReadNoOtherReply) {
-  Begin(LookupPath::kDirect);
-  view_.versions.back().holders.assign(kShards, {0, 1});
-  ShowView();
-  Ask("wide", 100, {.deadline = 12ms});
+TEST_F(FlightTest, AThreadWakesInTimeToHedgeARouterThoughItHasReadNoOtherReply) {
+  Begin(LookupPath::kAuto, kTwoLanesAndTwoWide);
+  ShowRouters(2);
+  Asked& asked = Ask("wide", 100, {.deadline = 12ms});
+  asked.tables = {"laned", "wide"};
+  asked.lengths = {50, 50};
+  ready_.back().request.tables = asked.tables;
+  ready_.back().request.lengths = asked.lengths;
   Go();
   const std::vector<Sent> calls = std::exchange(sent_, {});
   const Time in_time = now_ + 5ms;
