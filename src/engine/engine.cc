@@ -20,7 +20,8 @@ constexpr size_t kFilesPerConnection = 4;  // the rest of the host's descriptors
 constexpr size_t kFilesPerThread = 4;
 constexpr size_t kFilesForViews = 9;  // and hot lists, and the side door
 
-// The new read path is chosen by the environment until it has replaced the old.
+// Flights are to replace the old read path. They are off since they gain nothing yet and refuse
+// lookups that it answers (journal/flights.md). Turn them on only to test or time them.
 bool UsesFlights() {
   const char* path = std::getenv("SHEAF_READ_PATH");  // NOLINT(concurrency-mt-unsafe)
   return path != nullptr && std::string_view(path) == "flights";
