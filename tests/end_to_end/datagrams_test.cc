@@ -223,6 +223,7 @@ TEST_F(DatagramsTest, APausedNodeAnswersLateAndAKilledOneIsLeftUntilItIsBack) {
     is_woken = true;
     EXPECT_TRUE(cluster()->Signal(name, SIGCONT).ok());
   });
+  LookUp();
   // On a busy machine, its threads go on answering until one of them has taken the signal.
   while (!is_woken && !HasFailure()) LookUp();
   waker.join();
