@@ -186,7 +186,7 @@ Status Trouble::Pause(Victim& victim, Duration length) {
   KeepTimeExactly();
   std::unique_lock lock(victim.mutex);
   if (victim.killed) return {};
-  SHEAF_TRY(local_.Signal(victim.process->name, SIGSTOP));
+  SHEAF_TRY(local_.Pause(victim.process->name));
   ++victim.pauses;
   lock.unlock();
   finishing_.SleepUntil(Now() + length);

@@ -100,6 +100,11 @@ Status LocalCluster::Signal(const std::string& name, int signal) const {
   return holder ? holder->Signal(signal) : Error(Code::kNotFound, name, " is not running");
 }
 
+Status LocalCluster::Pause(const std::string& name) const {
+  const std::optional<LockHolder> holder = LockHolder::Find(LockPath(name));
+  return holder ? holder->Pause() : Error(Code::kNotFound, name, " is not running");
+}
+
 Status LocalCluster::CheckRunning(const std::string& name) const {
   if (Pid(name)) return {};
   return Error(Code::kUnavailable, name, " has exited. The end of ", LogPath(name), ": ",

@@ -113,6 +113,8 @@ class LocalCluster {
   Status CheckRunning(const std::string& name) const;
   // Sends a signal to a running process; an error if it is not running. SIGSTOP waits until it has stopped.
   Status Signal(const std::string& name, int signal) const;
+  // As LockHolder::Pause, for a pause that must last a given time.
+  Status Pause(const std::string& name) const;
 
   // Adds unplaced shard nodes and routers to the folder, and returns their names. Starts nothing.
   Result<std::vector<std::string>> Add(uint32_t spares, uint32_t routers);

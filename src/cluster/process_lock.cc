@@ -29,6 +29,21 @@ std::optional<pid_t> HolderOf(const Fd& file) {
 
 Fd OpenProcess(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
 
+// A process's folder describes its main thread.
+bool HasThreadStopped(const std::filesystem::path& thread) {
+  const Result<std::string> status = ReadFile(thread / "status");
+  return status.ok() && status->find("\nState:\tT") != std::string::npos;
+}
+
+bool HaveAllThreadsStopped(const std::filesystem::path& process) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator thread(process / "task", error), end; !error && thread != end;
+       thread.increment(error)) {
+    if (!HasThreadStopped(thread->path())) return false;
+  }
+  return !error;
+}
+
 }  // namespace
 
 Result<bool> HoldProcessLock(const std::string& path) {
@@ -64,24 +79,25 @@ void LockHolder::AwaitLast(const std::string& path, Time deadline) {
 }
 
 Status LockHolder::Signal(int signal) const {
+  return signal == SIGSTOP ? Stop(HaveAllThreadsStopped) : Send(signal);
+}
+
+Status LockHolder::Pause() const { return Stop(HasThreadStopped); }
+
+Status LockHolder::Send(int signal) const {
   if (syscall(SYS_pidfd_send_signal, handle_.get(), signal, nullptr, 0) != 0 && errno != ESRCH)
     return ErrnoError(Cat("cannot signal process ", pid_));
+  return {};
+}
+
+Status LockHolder::Stop(bool (*has_stopped)(const std::filesystem::path& process)) const {
+  SHEAF_TRY(Send(SIGSTOP));
   const Time deadline = Now() + 60s;
-  while (signal == SIGSTOP && !HasStopped() && !AwaitExit(Now())) {
+  while (!has_stopped(Cat("/proc/", pid_)) && !AwaitExit(Now())) {
     if (Now() > deadline) return Error(Code::kDeadlineExceeded, "process ", pid_, " has not stopped");
     std::this_thread::sleep_for(100us);
   }
   return {};
-}
-
-bool LockHolder::HasStopped() const {
-  std::error_code error;
-  for (std::filesystem::directory_iterator thread(Cat("/proc/", pid_, "/task"), error), end;
-       !error && thread != end; thread.increment(error)) {
-    const Result<std::string> status = ReadFile(thread->path() / "status");
-    if (!status.ok() || status->find("\nState:\tT") == std::string::npos) return false;
-  }
-  return !error;
 }
 
 bool LockHolder::IsDying() const {

@@ -6,6 +6,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -33,6 +34,9 @@ class LockHolder {
   // Signalling a process that has exited meanwhile is not an error. SIGSTOP returns once every thread has
   // stopped: they run on until one is scheduled to take it.
   Status Signal(int signal) const;
+  // Sends SIGSTOP, and returns once the main thread has stopped. No thread runs the program's code after
+  // that, though one may still be in a system call, or wait long for the processor on which to stop.
+  Status Pause() const;
   // True if SIGKILL has been sent. A large process takes a while to die, and keeps its sockets until then.
   bool IsDying() const;
   // True once the process has exited and closed its files; false if it has not by `deadline`.
@@ -41,7 +45,8 @@ class LockHolder {
  private:
   LockHolder(pid_t pid, Fd handle) : pid_(pid), handle_(std::move(handle)) {}
 
-  bool HasStopped() const;
+  Status Send(int signal) const;
+  Status Stop(bool (*has_stopped)(const std::filesystem::path& process)) const;
 
   pid_t pid_;
   Fd handle_;  // a pidfd
