@@ -11,7 +11,9 @@ namespace {
 constexpr size_t kMostPages = 128;
 constexpr size_t kMostKeptKeys = 4 * ChangedKeys::kMost;
 constexpr Duration kAskAnotherAfter = 30ms;
-constexpr size_t kSkew = 2;  // a shard may have this many times its share of the changes
+
+// A shard may have this many keys, by the luck of hashing, where its share is `keys`.
+size_t WithLuck(size_t keys) { return keys + (keys / 8) + 256; }
 
 Status Unknown(std::string_view why) { return Error(Code::kNotFound, "the changes are not known: ", why); }
 Status TooMany() { return {Code::kTooLarge, "too many rows have changed"}; }
@@ -21,6 +23,8 @@ Status TooMany() { return {Code::kTooLarge, "too many rows have changed"}; }
 struct ChangeBook::Step {
   struct Shard {
     std::vector<uint32_t> tables;
+    size_t alike = 0;  // the shards that are asked about the same tables
+    bool scouts = false;
     size_t first = 0;  // of its holders
     size_t asked = 0;
     size_t failed = 0;
@@ -31,7 +35,10 @@ struct ChangeBook::Step {
 
   Uid from;
   VersionPtr to;
-  uint64_t most_each = 0;
+  Time began = Now();
+  Duration patience = kAskAnotherAfter;
+  size_t scouts = 0;         // that have yet to answer
+  size_t expected_keys = 0;  // by those that have
   std::map<uint32_t, Shard> awaited;
   ChangedKeys changes;
   Status failure;
@@ -107,20 +114,33 @@ Result<ChangesPtr> ChangeBook::TryAnswer(const GetChanges& request) {
 std::shared_ptr<ChangeBook::Step> ChangeBook::BeginStep(const VersionRoutes& from, const VersionPtr& to) {
   auto step = std::make_shared<Step>(Step{.from = from.identity(), .to = to});
   if (!from.HasTablesOf(*to)) step->failure = Unknown("the versions have different tables");
-  uint32_t narrowest = kMaxShards;
   for (uint32_t table = 0; step->failure.ok() && table < to->manifest().tables.size(); ++table) {
     if (from.content(table) == to->content(table)) continue;
     const Placement& placement = to->placement(table);
     if (placement != from.placement(table)) step->failure = Unknown("the rows have moved");
-    narrowest = std::min(narrowest, placement.width());
     for (uint32_t offset = 0; offset < placement.width(); ++offset)
       step->awaited[placement.FirstShard(turn_ % placement.copies()) + offset].tables.push_back(table);
   }
   if (!step->is_open()) return step;
-  step->most_each = std::min(kSkew * ChangedKeys::kMost / narrowest, ChangedKeys::kMost);
-  // One shard goes first, so that a large delta costs the others nothing.
-  AskNextHolder(step, std::next(step->awaited.begin(), turn_ % std::ssize(step->awaited))->first);
+  // Shards with the same tables have about as many changes. One of each kind goes first, so that a large
+  // delta costs the others nothing.
+  std::map<std::vector<uint32_t>, std::vector<uint32_t>> kinds;
+  for (const auto& [shard, asking] : step->awaited) kinds[asking.tables].push_back(shard);
+  step->scouts = kinds.size();
+  for (const auto& [tables, shards] : kinds) {
+    for (const uint32_t shard : shards) step->awaited[shard].alike = shards.size();
+    const uint32_t scout = shards[turn_ % shards.size()];
+    step->awaited[scout].scouts = true;
+    AskNextHolder(step, scout);
+  }
   return step;
+}
+
+// Nodes compare at low priority. Where that is slow, asking others as well would only make it slower.
+void ChangeBook::AskTheRest(const std::shared_ptr<Step>& step) {
+  if (step->expected_keys > WithLuck(ChangedKeys::kMost)) step->failure = TooMany();
+  step->patience = std::max(step->patience, 2 * (Now() - step->began));
+  for (const auto& [shard, asking] : step->awaited) AskNextHolder(step, shard);
 }
 
 void ChangeBook::AskNextHolder(const std::shared_ptr<Step>& step, uint32_t shard) {
@@ -133,13 +153,13 @@ void ChangeBook::AskNextHolder(const std::shared_ptr<Step>& step, uint32_t shard
   if (favourites_.size() <= shard) favourites_.resize(shard + 1, turn_);
   if (asking.asked == 0) asking.first = favourites_[shard];
   const size_t holder = (asking.first + asking.asked++) % holders.size();
-  asking.timer = loop_.After(kAskAnotherAfter, [this, step, shard] { AskNextHolder(step, shard); });
+  asking.timer = loop_.After(step->patience, [this, step, shard] { AskNextHolder(step, shard); });
   ask_node_((*peers_)[holders[holder]].info.address,
             {.from = step->from,
              .to = step->to->identity(),
              .shard = shard,
              .tables = asking.tables,
-             .most = step->most_each},
+             .most = WithLuck(ChangedKeys::kMost / asking.alike)},
             std::bind_front(&ChangeBook::OnReply, this, step, shard, holder));
 }
 
@@ -158,10 +178,10 @@ void ChangeBook::OnReply(const std::shared_ptr<Step>& step, uint32_t shard, size
   } else {
     favourites_[shard] = holder;
     loop_.Cancel(asking->second.timer);
-    step->awaited.erase(asking);
-    for (const auto& [other, state] : step->awaited) {
-      if (state.asked > 0) break;
-      AskNextHolder(step, other);
+    const Step::Shard answered = std::move(step->awaited.extract(asking).mapped());
+    if (answered.scouts) {
+      step->expected_keys += reply->prints.size() * answered.alike;
+      if (--step->scouts == 0) AskTheRest(step);
     }
   }
   if (!step->failure.ok()) step->changes = {};

@@ -46,6 +46,7 @@ class ChangeBook {
   Result<ChangesPtr> TryAnswer(const GetChanges& request);
   void AnswerWaiters();
   std::shared_ptr<Step> BeginStep(const VersionRoutes& from, const VersionPtr& to);
+  void AskTheRest(const std::shared_ptr<Step>& step);
   void AskNextHolder(const std::shared_ptr<Step>& step, uint32_t shard);
   void OnReply(const std::shared_ptr<Step>& step, uint32_t shard, size_t holder, Result<ChangedKeys> reply);
 

@@ -59,6 +59,8 @@ class ChangeBookTest : public testing::Test {
     if (silent_.contains(node)) return;
     Result<ChangedKeys> reply =
         ChangedKeys{{static_cast<uint32_t>((100 * asked.from.low) + (10 * asked.to.low) + asked.shard)}};
+    reply->prints.resize(prints_each_, reply->prints[0]);
+    if (prints_each_ > asked.most) reply = Status(Code::kTooLarge, "too many");
     if (failures_.contains(node)) reply = Status(failures_[node], "no");
     loop_.Post([reply, done = std::move(done)] { done(reply); });
   }
@@ -66,6 +68,7 @@ class ChangeBookTest : public testing::Test {
   EventLoop loop_{"book"};
   std::set<std::string> silent_;
   std::map<std::string, Code> failures_;
+  size_t prints_each_ = 1;
   std::set<uint32_t> asked_shards_;
   ChangeBook book_{loop_, std::bind_front(&ChangeBookTest::Answer, this)};
 };
@@ -110,6 +113,21 @@ TEST_F(ChangeBookTest, ALargeDeltaTroublesOneShard) {
   Show({Version(1, 1), Version(2, 2)});
   EXPECT_EQ(Get(1, 2).status().code(), Code::kTooLarge);
   EXPECT_EQ(asked_shards_.size(), 1);
+}
+
+TEST_F(ChangeBookTest, ADeltaThatIsLargeOnlyInSumTroublesOneShardOfEachKind) {
+  std::vector views = {Version(1, 1), Version(2, 2), Version(3, 3)};
+  for (VersionView& view : views) {
+    view.manifest.plan = {.shards = kShards, .lanes = 1, .wide_shards = 2};
+    view.manifest.tables.push_back({.name = "u", .shape = {8, ElementType::kUint8}, .laned = true});
+    view.contents.push_back(view.contents[0]);
+  }
+  Show(views);
+  prints_each_ = ChangedKeys::kMost * 2 / 5;
+  EXPECT_EQ(Get(1, 2).status().code(), Code::kTooLarge);
+  EXPECT_EQ(asked_shards_.size(), 2);
+  prints_each_ = ChangedKeys::kMost / kShards;
+  EXPECT_EQ(*Get(2, 3), (Prints{230, 231, 232}));
 }
 
 TEST_F(ChangeBookTest, ARebalanceChangesNothingAndCopiesOfDifferentPlansAreNeverCompared) {
