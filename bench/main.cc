@@ -86,7 +86,6 @@ void AddSystemFlags(Command& command, SystemOptions& system) {
       .Option("--insecure", &system.insecure, "Plain text instead of TLS")
       .Option("--delay-ms", &system.delay_ms, "Delay every packet by this much")
       .Option("--loss-percent", &system.loss_percent, "Lose this share of all packets")
-      .Option("--block-udp", &system.block_udp, "Lose every datagram, and let TCP pass")
       .Option("--mtu", &system.mtu, "The largest packet, in bytes")
       .Option("--no-offloads", &system.no_offloads, "With --mtu: each packet travels, and is lost, by itself")
       .Option("--client-cores", &system.client_cores,

@@ -35,7 +35,6 @@ struct SystemOptions {
   bool insecure = false;
   double delay_ms = 0;
   double loss_percent = 0;
-  bool block_udp = false;
   std::optional<uint32_t> mtu;
   bool no_offloads = false;
   std::string logs_dir;
@@ -51,7 +50,7 @@ struct SystemOptions {
   std::filesystem::path work_dir;  // The run's own folder.
 
   bool is_sheaf() const { return backend == "sheaf"; }
-  bool has_bad_network() const { return delay_ms > 0 || loss_percent > 0 || block_udp || mtu; }
+  bool has_bad_network() const { return delay_ms > 0 || loss_percent > 0 || mtu; }
   PathChoice path() const {
     return direct ? PathChoice::kDirect : routed ? PathChoice::kRouters : PathChoice::kDefault;
   }

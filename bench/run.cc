@@ -149,7 +149,6 @@ class Benchmark {
                                                   std::min(cores, kMostDelayThreads)));
     }
     if (system.mtu) SHEAF_TRY(SetLoopback(*system.mtu, !system.no_offloads));
-    if (system.block_udp) SHEAF_TRY(network_->Add("block UDP", {{.drop_share = 1, .only_datagrams = true}}));
     FlushToDisk(workload_.dir());
     SHEAF_ASSIGN(growth_, TraceGrowth::For(workload_, options_.seed.value_or(RandomSeed())));
     return {};

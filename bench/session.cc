@@ -527,7 +527,6 @@ std::map<std::string, std::string> Session::DescribeSetup() const {
   if (cluster_ && options_.no_rebalance) setup["plan"] = "first";
   if (cluster_ && options_.cache_factor != 1) setup["cache_factor"] = Cat(options_.cache_factor);
   if (options_.loss_percent > 0) setup["loss"] = Cat(options_.loss_percent, '%');
-  if (options_.block_udp) setup["udp"] = "blocked";
   if (options_.mtu) setup["mtu"] = Cat(*options_.mtu, options_.no_offloads ? ", no offloads" : "");
   return setup;
 }

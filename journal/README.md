@@ -37,9 +37,9 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [view-simulation](view-simulation.md) | 2027-01-09 | A simulation runs the real `Directory`, and compares running readers with new ones. | `tests/view_sim` | Stands |
 | [flights](flights.md) | 2027-01-10 | One state machine takes a lookup to its answer, and a reader is its own last router. | `src/flight`, `src/driver` | Stands |
 | [a-rankers-latency](a-rankers-latency.md) | 2027-01-10 | Clients report a histogram and whom their slowest lookups waited for, and only late replies are dated. | `src/flight/wait_recorder.h`, `src/cli/commands/blame.h` | Stands |
-| [datagram-keys](datagram-keys.md) | 2027-01-10 | A server derives each reader's keys from its own secret, and judges three certificates for each pass. | `src/wire/pass.h` | Stands |
-| [datagram-transport](datagram-transport.md) | 2027-01-10 | Servers keep replies for a moment, silence brings only a question, and each call answers for its share of the window. | `src/wire/datagram_transport.h` | Off by default |
-| [datagrams-measured](datagrams-measured.md) | 2027-01-10 | With one wake-up a lookup, datagrams cost a few percent less than TCP and pass the same full runs, so TCP stays the default. | `src/config/cluster_config.h` | Stands |
+| [datagram-keys](datagram-keys.md) | 2027-01-10 | A server derives each reader's keys from its own secret, and judges three certificates for each pass. | `experiments/datagrams` | Withdrawn |
+| [datagram-transport](datagram-transport.md) | 2027-01-10 | Servers keep replies for a moment, silence brings only a question, and each call answers for its share of the window. | `experiments/datagrams` | Withdrawn |
+| [datagrams-measured](datagrams-measured.md) | 2027-01-10 | With one wake-up a lookup, datagrams cost a few percent less than TCP and pass the same full runs, so TCP is the only transport. | `src/wire/stream_transport.h` | Stands |
 | [one-read-call](one-read-call.md) | 2027-01-07 | Routers and shard nodes answer one call, pinned by a version's identity. | `src/model/shard_call.h` | Stands |
 | [answers-in-doubt](answers-in-doubt.md) | 2027-01-08 | An answer is marked unless a server under lease confirmed its version. | `src/flight/confirmer.h`, `tests/checker/freshness.py` | Stands |
 | [batching](batching.md) | 2027-01-05 | One queue, and one call to a shard for a whole batch. | `src/flight/admission.h` | Stands; [flights](flights.md) replaced the queue |

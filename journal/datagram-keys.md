@@ -1,6 +1,6 @@
 # Keys for datagrams
 
-2027-01-10. [src/wire/README.md](../src/wire/README.md) has the construction, and `src/wire/pass.h` and `sealer.h` the code.
+2027-01-10. [The protocol's page](../experiments/datagrams/protocol.md) has the construction, and `src/wire/pass.h` and `sealer.h` at `13e7dd59` the code. [It has left the product](datagrams-measured.md#the-decision).
 
 ## The problem
 

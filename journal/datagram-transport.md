@@ -1,6 +1,6 @@
 # The datagram transport
 
-2027-01-10. [src/wire/README.md](../src/wire/README.md) has the rules, and [datagram-keys](datagram-keys.md) the security. **It is off by default, since [it does not
+2027-01-10. [The protocol's page](../experiments/datagrams/protocol.md) has the rules, and [datagram-keys](datagram-keys.md) the security. **It has left the product, since [it does not
 win](datagrams-measured.md).** That entry also changed when replies are kept and links are checked. Every choice below rests on the prototype's figures, on arithmetic, or on a count in `datagram_caller_test.cc`, whose network and time are modelled.
 
 ## The problem

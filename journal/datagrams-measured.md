@@ -1,9 +1,22 @@
-# Datagrams, measured: TCP stays the default
+# Datagrams, measured: TCP is the only transport
 
 2027-01-10. [datagram-transport](datagram-transport.md) has the design, and `experiments/datagrams` the scripts.
 
 **Datagrams now cost 2 to 4% less CPU than TCP at 60 x 3, and pass the same full runs.** They were to become the default if they won by a quarter, and lost nowhere
 after falling back. They do neither.
+
+## The decision
+
+Datagrams have left `src`. [Their folder](../experiments/datagrams/README.md) says how to get them back.
+
+| Option | For | Against |
+|---|---|---|
+| Make them the default | 2 to 4% at 60 x 3, 10% on `flat`, and 10 to 19% on links with no offloads | They lose 5% with wide rows and stock buffers. A new filter on UDP missed 3,895 of 6,000 lookups. |
+| Keep them behind a switch | Those gains, for whoever knows to ask | 3,900 lines, with keys and replay rules of our own to defend. Every change to the read path is made and checked twice, and 0.3.0 would fix their messages for good. |
+| **Remove them** | The lookup's path can be shaped for one transport. A node's reply loses a virtual call. | Fleets, where needing no connections may count, were not measured when we chose. |
+
+Gone with them are `SHEAF_TRANSPORT`, the servers' `datagrams` key, messages 30 and 31, four metrics, `sheaf-bench --block-udp`, and the checker's fault that lost only UDP. No release had any of those.
+`Transport` stays as the seam that the simulation stands behind, without `Forget()` and the reply's expected size. `sheaf-faults` still cuts UDP with TCP, so that no cut can be passed unseen.
 
 ## The problem
 

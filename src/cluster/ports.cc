@@ -31,6 +31,14 @@ sockaddr_in Loopback(uint16_t port) {
   return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
 }
 
+bool IsFree(uint16_t port) {
+  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int on = 1;
+  const sockaddr_in address = Loopback(port);
+  return setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+         bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
 // The first port of each block that `owner` does not have: those without an owner first, then the longest
 // reserved. Among equals, those that no outgoing connection can take come first, in random order so that
 // users who cannot see each other's records seldom meet.
@@ -89,16 +97,6 @@ Result<std::vector<uint16_t>> ReservePorts(const fs::path& owner, size_t count, 
   }
   ports.resize(count);
   return ports;
-}
-
-bool IsFree(uint16_t port) {
-  const Fd probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const Fd datagrams(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const int on = 1;
-  const sockaddr_in address = Loopback(port);
-  return setsockopt(probe.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
-         bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
-         bind(datagrams.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
 bool IsListening(uint16_t port) {

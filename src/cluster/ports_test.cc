@@ -1,8 +1,6 @@
 #include "cluster/ports.h"
 
 #include <gtest/gtest.h>
-#include <netinet/in.h>
-#include <sys/socket.h>
 
 #include "base/file.h"
 
@@ -21,17 +19,6 @@ TEST(Ports, TheyAreRecordedOnlyInAFolderOfTheUsersOwn) {
 
   ASSERT_TRUE(ReservePorts(folder, 3, folder / "own").ok());
   EXPECT_FALSE(fs::is_empty(folder / "own"));
-}
-
-TEST(Ports, OneThatIsTakenOnlyForDatagramsIsNotFree) {
-  const TempDir scratch;
-  const fs::path folder = scratch.path();
-  const Result<std::vector<uint16_t>> first = ReservePorts(folder, 1, folder / "first");
-  ASSERT_TRUE(first.ok());
-  const Fd taken(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address{AF_INET, htons(first->at(0)), {htonl(INADDR_LOOPBACK)}};
-  ASSERT_EQ(bind(taken.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
-  EXPECT_FALSE(IsFree(first->at(0)));
 }
 
 }  // namespace

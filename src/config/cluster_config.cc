@@ -112,9 +112,4 @@ Result<Security> NodeConfig::LoadSecurity(Role role) const {
                " has none: give every server's configuration the same `cluster`");
 }
 
-bool UsesDatagrams() {
-  const char* transport = std::getenv("SHEAF_TRANSPORT");  // NOLINT(concurrency-mt-unsafe)
-  return transport != nullptr && std::string_view(transport) == "datagram";
-}
-
 }  // namespace sheaf

@@ -44,11 +44,4 @@ struct NodeConfig : ClusterConfig {
   Result<Security> LoadSecurity(Role role) const;
 };
 
-// Whether the environment has SHEAF_TRANSPORT=datagram. Calls then go over UDP where they can, with no
-// connection to each server and 2 to 10% less CPU. It is off, since full runs gain nothing and a sudden
-// filter costs lookups: journal/datagrams-measured.md. Try it for wide fan-outs, or cards with no offloads.
-bool UsesDatagrams();
-// A shard node's or router's: whether it also takes read calls over UDP, on the port of `listen`.
-inline bool TakesDatagrams(const ConfigFile& file) { return file.Boolean("datagrams", UsesDatagrams()); }
-
 }  // namespace sheaf

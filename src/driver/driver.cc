@@ -5,7 +5,6 @@
 
 #include <system_error>
 
-#include "wire/datagram_transport.h"
 #include "wire/stream_transport.h"
 
 namespace sheaf {
@@ -14,22 +13,14 @@ namespace {
 // An asynchronous caller should not be kept for long.
 constexpr size_t kMostIdsSentByCaller = 16384;
 
-std::unique_ptr<Transport> MakeTransport(EventLoop& loop, const Driver::Options& options,
-                                         Transport::Listener& listener) {
-  const auto make_streams = [&](Transport::Listener& own) {
-    return std::make_unique<StreamTransport>(loop, options.security, own);
-  };
-  if (options.passes == nullptr) return make_streams(listener);
-  return std::make_unique<DatagramTransport>(loop, *options.passes, listener, make_streams);
-}
-
 }  // namespace
 
 Driver::Driver(std::unique_ptr<EventLoop> loop, const Dispatcher::Shared& shared, const Options& options)
     : owns_loop_(options.owns_loop),
       loop_(std::move(loop)),
       unseated_(owns_loop_ ? eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK) : -1),
-      transport_(MakeTransport(*loop_, options, *this)),
+      transport_(std::make_unique<StreamTransport>(*loop_, options.security,
+                                                   static_cast<Transport::Listener&>(*this))),
       dispatcher_(std::make_unique<Dispatcher>(*transport_, shared, options.dispatcher)),
       log_on_loop_([this](std::string_view level, std::string_view text) {
         loop_->Post([level = std::string(level), text = std::string(text)] {

@@ -14,8 +14,6 @@
 
 namespace sheaf {
 
-class PassBook;
-
 // While it is quiet, whoever has a lookup plans and sends it, in the place of the sleeping thread. Otherwise
 // lookups gather in its inbox. Any thread may call.
 //
@@ -27,8 +25,7 @@ class Driver final : private Transport::Listener {
   struct Options {
     Dispatcher::Options dispatcher;
     Security security;
-    bool owns_loop = true;       // A router's also reads its callers' sockets.
-    PassBook* passes = nullptr;  // With it, calls go in datagrams where they can. It must outlive Stop().
+    bool owns_loop = true;  // A router's also reads its callers' sockets.
   };
   struct Progress {
     bool is_settled = false;  // as in Dialling

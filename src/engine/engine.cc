@@ -8,7 +8,6 @@
 #include "base/log.h"
 #include "base/reserve.h"
 #include "base/thread.h"
-#include "wire/pass_book.h"
 
 namespace sheaf {
 namespace {
@@ -52,7 +51,6 @@ Status Engine::StartThreads(const Security& security) {
                                            is_router());
   drivers_ =
       std::make_unique<DriverPool>(static_cast<Dispatcher::Host&>(*this), *directory_, options_.budget);
-  if (UsesDatagrams()) passes_ = std::make_unique<PassBook>(*view_loop_, security, options_.cluster.model);
   for (size_t thread = 0; std::cmp_less(thread, options_.threads); ++thread) {
     SHEAF_ASSIGN(std::unique_ptr<EventLoop> loop, StartLoop(Cat("sheaf-engine-", thread)));
     if (!options_.cpus.empty()) {
@@ -98,8 +96,7 @@ Driver::Options Engine::DriverOptions(size_t thread, const Security& security) c
                          .defences = options_.defences,
                          .seed = RandomSeed()},
           .security = security,
-          .owns_loop = !is_router(),
-          .passes = passes_.get()};
+          .owns_loop = !is_router()};
 }
 
 Engine::~Engine() {
@@ -183,12 +180,6 @@ void Engine::OnView(const View& view) {
   Routes next = routes_;  // in case memory runs out
   route_maker_.Update(view, next);
   routes_ = std::move(next);
-  if (passes_) {
-    // A router's own path is direct, but other routers have permits ready.
-    const bool asks_routers = is_router() || options_.cluster.path != LookupPath::kDirect;
-    passes_->Follow(asks_routers ? view.routers : std::vector<NodeInfo>(),
-                    options_.cluster.path != LookupPath::kRouters ? view.nodes : std::vector<NodeInfo>());
-  }
   upkeep_->SetRoutes(routes_);
   ShareRoutes();
 }

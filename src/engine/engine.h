@@ -121,7 +121,6 @@ class Engine final : private Dispatcher::Host, private Directory::Listener, priv
   std::shared_ptr<SideDoor> side_door_;  // to a client's first thread
   std::atomic<bool> is_side_door_open_ = false;
   std::unique_ptr<Directory> directory_;
-  std::unique_ptr<PassBook> passes_;  // on the directory's loop; null without datagrams
   std::unique_ptr<DriverPool> drivers_;
   EventLoop* view_loop_ = nullptr;       // the directory's
   std::unique_ptr<CacheUpkeep> upkeep_;  // on the directory's loop

@@ -161,14 +161,13 @@ void Call::Hedge(Time now) {
 void Call::SendTo(uint32_t slot, Time now) {
   const FlightContext& context = flight_.context();
   const PeerId peer = choices_[slot];
-  const size_t reply_bytes = flight_.rows().RowBytesOf(number_);
   const bool is_to_a_router = is_routed() || slot >= choices_.usual.size();
   const Duration time = flight_.TimeFor(is_to_a_router, now);
   // The first may still be in a link's queue.
   message_ = message_.empty() ? flight_.rows().Encode(number_, time, flight_.patience(), flight_.share_sent())
                               : WithRemainingTime(message_, time);
   wait_ = {.kind = is_to_a_router ? PeerKind::kRouter : PeerKind::kNode,
-           .bytes = reply_bytes,
+           .bytes = flight_.rows().RowBytesOf(number_),
            .sent = now,
            .wanted_by = flight_.wanted_by(now)};
   if (asked_ == 0 || (awaited_ == 0 && now - history_.first_sent < kNeverSlow)) {
@@ -195,7 +194,7 @@ void Call::SendTo(uint32_t slot, Time now) {
                            .shard = is_to_a_router ? kAnyShard : shard_,
                            .started = flight_.started(),
                            .time = flight_.time()},
-                          message_, reply_bytes, now);
+                          message_, now);
   }
   rests_until_ = {};
   act_at_ = HedgeAt(now);

@@ -37,7 +37,7 @@ void Confirmer::Ask(PeerId peer, uint32_t shard, Time now, bool is_hedge) {
   if (!is_hedge) flight_.context().hedging.Earn(last_kind_, 1);
   (is_hedge ? flight_.context().counters.hedges : flight_.context().counters.calls).Add();
   flight_.context().contacts.Send(peer, {.asker = this, .slot = slot, .is_owed_rows = flight_.is_owed_rows()},
-                                  call, 0, now);
+                                  call, now);
 }
 
 void Confirmer::Advance(Time now) {

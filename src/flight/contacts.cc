@@ -94,18 +94,18 @@ void Contacts::Probe(PeerId peer, Time now) {
     return owed.is_probe && now - owed.sent < tuning::kOpenLinkIsCut;
   };
   if (std::ranges::any_of(contact.attempts, is_recent)) return;
-  Send(peer, {.is_probe = true}, {}, 0, now);
+  Send(peer, {.is_probe = true}, {}, now);
   ++contact.abandoned;
   has_concern_ = true;
 }
 
-void Contacts::Send(PeerId peer, Attempt attempt, const Bytes& call, size_t reply_bytes, Time now) {
+void Contacts::Send(PeerId peer, Attempt attempt, const Bytes& call, Time now) {
   Contact& contact = contacts_[peer];
   attempt.number = ++attempts_made_;
   attempt.sent = now;
   attempt.late_at = now + hedging_.LateAfter(contact.kind, attempt.bytes);
   contact.attempts.push_back(attempt);
-  transport_.Send(peer, attempt.number, call, reply_bytes);
+  transport_.Send(peer, attempt.number, call);
 }
 
 const Contacts::Attempt& Contacts::AttemptOf(PeerId peer, const Asker& asker) const {
@@ -120,7 +120,6 @@ void Contacts::Abandon(PeerId peer, const Asker& asker, bool is_outrun) {
   attempt->is_outrun = is_outrun;
   ++contact.abandoned;
   has_concern_ = true;
-  transport_.Forget(peer, attempt->number);
 }
 
 void Contacts::NoteLapse(PeerId peer, Time now) {

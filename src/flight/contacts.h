@@ -119,7 +119,7 @@ class Contacts {
   void Probe(PeerId peer, Time now);
 
   // To an open server. The asker must stay in place until it is told the outcome, or abandons the attempt.
-  void Send(PeerId peer, Attempt attempt, const Bytes& call, size_t reply_bytes, Time now);
+  void Send(PeerId peer, Attempt attempt, const Bytes& call, Time now);
   const Attempt& AttemptOf(PeerId peer, const Asker& asker) const;
   void Abandon(PeerId peer, const Asker& asker, bool is_outrun = false);
   // It is late with a call, or has failed one.

@@ -80,7 +80,7 @@ class DiallingTest : public testing::Test, private Transport {
   }
   void Close(PeerId peer) override { greets_at_.erase(peer); }
   bool ReachesMachine(PeerId peer) const override { return !is_first_zone_cut_ || peer >= kShards; }
-  void Send(PeerId /*peer*/, uint64_t /*number*/, const Bytes& /*call*/, size_t /*reply_bytes*/) override {}
+  void Send(PeerId /*peer*/, uint64_t /*number*/, const Bytes& /*call*/) override {}
   void Flush(std::span<const PeerId> /*last*/) override {}
   void Poll() override {}
 

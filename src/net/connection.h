@@ -98,7 +98,6 @@ class Connection final : public EventLoop::Watcher,
   Time last_arrival() const { return arrived_; }
   SendProgress send_progress() const { return SendProgressOf(socket_); }
   void LimitRate(std::optional<double> bytes_per_s) const { LimitSendRate(socket_, bytes_per_s); }
-  const Grant& peer_grant() const { return peer_grant_; }
   Rights peer_rights() const { return peer_grant_.rights; }
   const ModelScope& peer_models() const { return peer_grant_.models; }
   // Once open: the peer's latest.

@@ -76,7 +76,7 @@ bool Revocations::AddList(std::string_view der) {
     while (!next.content.empty()) {
       const auto entry = Element::Take(next.content).Decode(d2i_X509_REVOKED, X509_REVOKED_free);
       if (!entry) return false;
-      checksums_.push_back(NameOf(Serial(issuer.get(), X509_REVOKED_get0_serialNumber(entry.get()))));
+      checksums_.push_back(Checksum(Serial(issuer.get(), X509_REVOKED_get0_serialNumber(entry.get()))));
     }
   }
   return true;
@@ -102,8 +102,8 @@ Result<Revocations> Revocations::Parse(std::string_view pem) {
   return all;
 }
 
-uint64_t Revocations::NameOf(std::string_view serial) { return Checksum(serial); }
-
-bool Revocations::Contains(uint64_t name) const { return std::ranges::binary_search(checksums_, name); }
+bool Revocations::Contains(std::string_view serial) const {
+  return std::ranges::binary_search(checksums_, Checksum(serial));
+}
 
 }  // namespace sheaf

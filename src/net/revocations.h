@@ -22,9 +22,7 @@ class Revocations {
   static Result<Revocations> Parse(std::string_view pem);
 
   // `serial` is a SerialOf.
-  static uint64_t NameOf(std::string_view serial);
-  bool Contains(std::string_view serial) const { return Contains(NameOf(serial)); }
-  bool Contains(uint64_t name) const;
+  bool Contains(std::string_view serial) const;
 
  private:
   bool AddList(std::string_view der);

@@ -129,7 +129,6 @@ class RpcClient::State : public std::enable_shared_from_this<State> {
     if (!channel.calls.contains(frame.header.call)) return;
     const Status status = frame.status();
     if (status.ok() && options_.on_health) options_.on_health(channel.address, frame.health);
-    if (status.ok() && options_.on_grant) options_.on_grant(channel.connection->peer_grant());
     Finish(frame.header.call, status.ok() ? Result<Bytes>(std::move(frame.payload)) : status);
   }
 

@@ -23,8 +23,6 @@ struct RpcOptions {
   std::function<void(const std::string& address, const Hello&)> on_hello;
   // Likewise, before the callback of a call that has succeeded, with what the server said of itself.
   std::function<void(const std::string& address, Health)> on_health;
-  // Likewise, with the certificate of the server that answered.
-  std::function<void(const Grant&)> on_grant;
   // Optional, for bulk data. While it holds for an address, calls to it yield to other traffic: see SendPace.
   // So that this makes none time out, they stop yielding while the oldest has used half its time. It runs on
   // the loop, and must not use the client.

@@ -16,6 +16,14 @@ namespace {
 // Far more than it greets, so that a queue forms in the HandshakeThread and not in the kernel.
 constexpr size_t kAcceptsPerTurn = 16;
 
+Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
+  const bool is_server = hello.role != Role::kClient;
+  return {.name = is_server ? hello.name : connection.peer_holder(),
+          .host = connection.peer_host(),
+          .release = hello.release,
+          .is_server = is_server};
+}
+
 // The series of tables and models are only for those whose rights cover all of them.
 std::string MetricsFor(const ModelScope& scope) {
   std::string all = RenderMetrics();
@@ -38,68 +46,76 @@ CallerList WithoutOthersErrors(CallerList list, const std::string& asker) {
   return list;
 }
 
-// A request on a connection, which counts it towards back-pressure.
-class Loan final : public Responder::Exchange {
- public:
-  Loan(Connection& lender, const Frame& request)
-      : Exchange(request.arrived, lender.peer_rights()),
-        connection_(lender.shared_from_this()),
-        header_(request.header),
-        was_cut_off_((header_.type == kShardCall || header_.type == kGetView) &&
-                     lender.health() == Health::kCutOff) {
-    connection_->Borrow(header_.payload_bytes);
-  }
-  ~Loan() override { connection_->Return(header_.payload_bytes); }
-
-  void Send(const Payload& payload) const override {
-    if (const Status fits = payload.CheckSize(); !fits.ok()) return Fail(fits);
-    const size_t bytes = payload.bytes.size();
-    if ((bytes > MemoryBudget::kFreeBytes || (bytes > 0 && connection_->unsent_bytes() > 0)) &&
-        header_.type == kShardCall) {
-      if (const Status fits = connection_->CheckRoomToQueue(bytes); !fits.ok()) return Fail(fits);
-    }
-    connection_->Send(header_.type, header_.call, payload, Code::kOk, was_cut_off_);
-  }
-  void Fail(const Status& error) const override {
-    if (header_.type == kShardCall) meter().NoteRefusal(error);
-    connection_->SendError(header_.type, header_.call, error, was_cut_off_);
-  }
-
-  bool is_backlogged() const override { return connection_->is_backlogged(); }
-  const ModelScope& models() const override { return connection_->peer_models(); }
-  std::string Who() const override {
-    const std::string& holder = connection_->peer_holder();
-    return Cat(holder, holder.empty() ? "" : "@", connection_->peer_host());
-  }
-  CallerMeter& meter() const override { return connection_->meter(); }
-  const Connection* connection() const override { return connection_.get(); }
-
- private:
-  const std::shared_ptr<Connection> connection_;
-  const FrameHeader header_;
-  const bool was_cut_off_;  // A server that heals meanwhile may have read stale rows, or a stale view.
-};
-
 }  // namespace
 
-Callers::Who WhoIs(const Connection& connection, const Hello& hello) {
-  const bool is_server = hello.role != Role::kClient;
-  return {.name = is_server ? hello.name : connection.peer_holder(),
-          .host = connection.peer_host(),
-          .release = hello.release,
-          .is_server = is_server};
-}
+struct Responder::Loan {
+  Loan(Connection& lender, const Frame& request)
+      : connection(lender.shared_from_this()),
+        header(request.header),
+        arrived(request.arrived),
+        rights(lender.peer_rights()),
+        was_cut_off((header.type == kShardCall || header.type == kGetView) &&
+                    lender.health() == Health::kCutOff) {
+    connection->Borrow(header.payload_bytes);
+  }
+  Loan(const Loan&) = delete;
+  Loan& operator=(const Loan&) = delete;
+  ~Loan() { connection->Return(header.payload_bytes); }
+
+  std::shared_ptr<Connection> connection;
+  FrameHeader header;
+  Time arrived;
+  Rights rights;
+  bool was_cut_off;  // A server that heals meanwhile may have read stale rows, or a stale view.
+};
 
 Responder::Responder(Connection& connection, const Frame& request)
-    : exchange_(std::allocate_shared<Loan>(Bytes::Allocator<Loan>(), connection, request)) {}
+    : loan_(std::allocate_shared<Loan>(Bytes::Allocator<Loan>(), connection, request)) {}
+
+void Responder::Send(const Payload& payload) const {
+  if (const Status fits = payload.CheckSize(); !fits.ok()) return Fail(fits);
+  const size_t bytes = payload.bytes.size();
+  if ((bytes > MemoryBudget::kFreeBytes || (bytes > 0 && loan_->connection->unsent_bytes() > 0)) &&
+      loan_->header.type == kShardCall) {
+    if (const Status fits = loan_->connection->CheckRoomToQueue(bytes); !fits.ok()) return Fail(fits);
+  }
+  loan_->connection->Send(loan_->header.type, loan_->header.call, payload, Code::kOk, loan_->was_cut_off);
+}
+
+void Responder::Fail(const Status& error) const {
+  if (loan_->header.type == kShardCall) loan_->connection->meter().NoteRefusal(error);
+  loan_->connection->SendError(loan_->header.type, loan_->header.call, error, loan_->was_cut_off);
+}
+
+void Responder::Refuse(const Status& why, const Payload& payload) const {
+  loan_->connection->meter().NoteRefusal(why);
+  Send(payload);
+}
+
+bool Responder::is_backlogged() const { return loan_->connection->is_backlogged(); }
+
+Rights Responder::rights() const { return loan_->rights; }
 
 Status Responder::CheckNotBarred() const {
-  const CallerMeter& meter = exchange_->meter();
+  const CallerMeter& meter = loan_->connection->meter();
   return meter.IsBarred() ? meter.OverLimit() : Status();
 }
 
+const ModelScope& Responder::models() const { return loan_->connection->peer_models(); }
+
+uint64_t Responder::connection_id() const { return reinterpret_cast<uintptr_t>(loan_->connection.get()); }
+
+std::string Responder::Who() const {
+  const std::string& holder = loan_->connection->peer_holder();
+  return Cat(holder, holder.empty() ? "" : "@", loan_->connection->peer_host());
+}
+
+const Connection& Responder::connection() const { return *loan_->connection; }
+
+Time Responder::arrived() const { return loan_->arrived; }
+
 std::chrono::microseconds Responder::waited() const {
-  return std::chrono::floor<std::chrono::microseconds>(Now() - exchange_->arrived);
+  return std::chrono::floor<std::chrono::microseconds>(Now() - loan_->arrived);
 }
 
 Server::Server(EventLoop& loop, Security security)
@@ -117,9 +133,9 @@ void Server::AddCallerRoutes() {
   LatencyLedger& ledger = LatencyLedger::OfProcess();
   HandleMessage<LookupReport>(kReportLookups, kAnyRight,
                               [this, &ledger](const LookupReport& report, const Responder& responder) {
-                                callers_->NoteReport(responder.exchange_->meter(), report);
+                                callers_->NoteReport(responder.loan_->connection->meter(), report);
                                 if (responder.models().Covers(report.latency.model))
-                                  ledger.Note(report.latency, responder.connection()->peer_host(), Now());
+                                  ledger.Note(report.latency, responder.connection().peer_host(), Now());
                                 responder.Reply(Empty());
                               });
   Handle(kGetLatency, kAnyRight, [this, &ledger](const Bytes&, const Responder& responder) {
@@ -136,7 +152,7 @@ void Server::AddCallerRoutes() {
         const Payload whole = Encode(list);
         for (const Responder& asker : std::exchange(*waiting, {})) {
           asker.models().all() ? asker.Send(whole)
-                               : asker.Reply(WithoutOthersErrors(list, asker.connection()->peer_holder()));
+                               : asker.Reply(WithoutOthersErrors(list, asker.connection().peer_holder()));
         }
       });
     });

@@ -8,52 +8,25 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "net/callers.h"
 #include "net/connection.h"
 
 namespace sheaf {
 
+class Callers;
+
 // Every server answers this, for any right, with its metrics as Prometheus text (not encoded).
 inline constexpr uint16_t kGetMetrics = 1;
-
-// How a caller that has said `hello` appears in the server's accounts.
-Callers::Who WhoIs(const Connection& connection, const Hello& hello);
 
 // The way to answer one request, once, from any thread, at any later time. Until the last copy is gone, the
 // request counts towards its connection's back-pressure.
 class Responder {
  public:
-  // One request, and the way by which it came. The methods are the responder's.
-  class Exchange {
-   public:
-    Exchange(Time arrival, Rights granted) : arrived(arrival), rights(granted) {}
-    Exchange(const Exchange&) = delete;
-    Exchange& operator=(const Exchange&) = delete;
-    virtual ~Exchange() = default;
-
-    virtual void Send(const Payload& payload) const = 0;
-    virtual void Fail(const Status& error) const = 0;
-    virtual bool is_backlogged() const = 0;
-    virtual const ModelScope& models() const = 0;
-    virtual std::string Who() const = 0;
-    // It lives as long as the caller's connection.
-    virtual CallerMeter& meter() const = 0;
-    virtual const Connection* connection() const { return nullptr; }
-
-    const Time arrived;
-    const Rights rights;
-  };
-
   Responder(Connection& connection, const Frame& request);
-  explicit Responder(std::shared_ptr<const Exchange> exchange) : exchange_(std::move(exchange)) {}
 
-  void Send(const Payload& payload) const { exchange_->Send(payload); }
-  void Fail(const Status& error) const { exchange_->Fail(error); }
+  void Send(const Payload& payload) const;
+  void Fail(const Status& error) const;
   // Sends `payload`, and counts the read call as refused.
-  void Refuse(const Status& why, const Payload& payload) const {
-    exchange_->meter().NoteRefusal(why);
-    Send(payload);
-  }
+  void Refuse(const Status& why, const Payload& payload) const;
   // One or the other.
   void Finish(Result<Bytes> reply) const { reply.ok() ? Send(*std::move(reply)) : Fail(reply.status()); }
   template <class Message>
@@ -68,26 +41,26 @@ class Responder {
   void Reply(const Status& status) const { status.ok() ? Reply(Empty()) : Fail(status); }
 
   // Whether so many replies are unread that the server takes no more of the connection's requests.
-  bool is_backlogged() const { return exchange_->is_backlogged(); }
-  Rights rights() const { return exchange_->rights; }
+  bool is_backlogged() const;
+  Rights rights() const;
   // Fails if the caller's limit is 0.
   Status CheckNotBarred() const;
   // Those to which the caller's rights apply. The handler must check.
-  const ModelScope& models() const { return exchange_->models(); }
+  const ModelScope& models() const;
   // The same for all requests of one connection, and for no other that is open.
-  uint64_t connection_id() const { return reinterpret_cast<uintptr_t>(&exchange_->meter()); }
+  uint64_t connection_id() const;
   // "name@host", for the record. Any thread.
-  std::string Who() const { return exchange_->Who(); }
+  std::string Who() const;
+  const Connection& connection() const;
   // When the request reached this machine, which may be long before it was read; and the time since.
-  Time arrived() const { return exchange_->arrived; }
+  Time arrived() const;
   std::chrono::microseconds waited() const;
-  // Null for a read call that came in datagrams.
-  const Connection* connection() const { return exchange_->connection(); }
 
  private:
   friend class Server;
+  struct Loan;
 
-  std::shared_ptr<const Exchange> exchange_;
+  std::shared_ptr<const Loan> loan_;
 };
 
 // Connections are accepted and greeted on the server's own loop. Each then moves, for good, to a loop

@@ -1,1 +1,1 @@
-sheaf_library(router DEPS sheaf_protocol sheaf_engine sheaf_http sheaf_grpc sheaf_wire TEST_DEPS sheaf_client)
+sheaf_library(router DEPS sheaf_protocol sheaf_engine sheaf_http sheaf_grpc TEST_DEPS sheaf_client)

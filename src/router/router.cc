@@ -94,27 +94,9 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
 
 Router::~Router() {
   server_.reset();
-  datagrams_.reset();
   loop_.Stop();
   for (const NamedLookup& named : TakeThoseOfUnknownModels())
     named.done(*FailedAnswer({Code::kUnavailable, "the router is stopping"}));
-}
-
-Status Router::Listen(const std::string& address, bool datagrams) {
-  if (!datagrams) return server_->Listen(address);
-  const auto members = [this] {
-    std::vector<std::string> addresses;
-    for (const std::shared_ptr<const View>& view : Views()) {
-      for (const NodeInfo& node : view->nodes) addresses.push_back(node.address);
-      for (const NodeInfo& router : view->routers) addresses.push_back(router.address);
-    }
-    return addresses;
-  };
-  datagrams_.emplace(loop_, *server_, security_,
-                     DatagramServer::Options{engine_.loops(), std::bind_front(&Router::OnCall, this), members,
-                                             /*is_eager=*/true});
-  SHEAF_TRY(server_->Listen(address));
-  return datagrams_->Listen(server_->address());
 }
 
 void Router::AddHotListRoutes() {

@@ -11,7 +11,6 @@
 #include "router/router_metrics.h"
 #include "router/served_models.h"
 #include "view/lease.h"
-#include "wire/datagram_server.h"
 
 namespace sheaf {
 
@@ -31,7 +30,7 @@ class Router {
   // Before Listen(). Readiness then waits until clients can find and reach the router. `reachability` must
   // outlive it.
   void AwaitArrival(Reachability& reachability);
-  Status Listen(const std::string& address, bool datagrams = false);
+  Status Listen(const std::string& address) { return server_->Listen(address); }
   const std::string& address() const { return server_->address(); }
   // Tells the controllers every second that this router exists, so that clients come to know of it.
   void Announce(NodeInfo self, std::vector<std::string> controllers);
@@ -110,7 +109,6 @@ class Router {
   RpcClient rpc_;
   std::unique_ptr<Server> server_;
   const std::shared_ptr<Callers> callers_ = server_->callers();
-  std::optional<DatagramServer> datagrams_;
 };
 
 }  // namespace sheaf

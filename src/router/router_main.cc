@@ -27,7 +27,6 @@ Status RunRouter(const ConfigFile& file) {
   // Threads that wake each other would otherwise be put on one processor, while another stands idle.
   if (engine.threads == std::ssize(AllowedCpus())) engine.cpus = AllowedCpus();
   const std::string grpc_listen = file.String("grpc_listen");
-  const bool datagrams = TakesDatagrams(file);
   GrpcLimits grpc_limits;
   grpc_limits.redial.within =
       1s * file.Integer("grpc_redial_within_s", grpc_limits.redial.within / 1s, 0, 24h / 1s);
@@ -51,7 +50,7 @@ Status RunRouter(const ConfigFile& file) {
   }
   if (engine.cluster.cache_bytes != 0U) router.FillCache(node.name);
   router.AwaitArrival(reachability);
-  SHEAF_TRY(router.Listen(node.listen, datagrams));
+  SHEAF_TRY(router.Listen(node.listen));
   router.Announce(self, node.controllers);
   const auto ready = [&] {
     SHEAF_TRY(security.CheckExpiry());

@@ -2,43 +2,26 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "model/shard_call.h"
-#include "net/callers.h"
+#include "net/rpc_client.h"
 
 namespace sheaf {
 namespace {
 
-class OldRequest final : public Responder::Exchange {
- public:
-  OldRequest(Result<Bytes>& reply, CallerMeter& meter)
-      : Exchange(Now() - 1s, kReadRight), reply_(reply), meter_(meter) {}
-
-  void Send(const Payload& payload) const override { reply_ = payload.bytes; }
-  void Fail(const Status& error) const override { reply_ = error; }
-  bool is_backlogged() const override { return false; }
-  const ModelScope& models() const override { return models_; }
-  std::string Who() const override { return "ranker"; }
-  CallerMeter& meter() const override { return meter_; }
-
- private:
-  Result<Bytes>& reply_;
-  CallerMeter& meter_;
-  ModelScope models_;
-};
-
 TEST(ServeCall, ALateCallIsRefusedInTheWayThatItsCallerUnderstands) {
   const ReadPath reads;
-  const auto callers = std::make_shared<Callers>();
-  CallerMeter meter;
-  callers->Join(meter, {.name = "ranker"});
   EventLoop loop("serve");
+  Server server(loop, Security::Insecure());
+  server.Handle(kShardCall, kReadRight, [&](Bytes call, Responder responder) {
+    std::this_thread::sleep_for(20ms);
+    ServeCall(reads, std::move(call), std::move(responder));
+  });
+  ASSERT_TRUE(server.Listen("127.0.0.1:0").ok());
+  BlockingRpc rpc(Security::Insecure());
   const auto ask = [&](const ShardCallHeader& header) {
-    Result<Bytes> reply = Bytes();
-    loop.Call([&] {
-      ServeCall(reads, Bytes::Copy(std::as_bytes(std::span(&header, 1))),
-                Responder(std::make_shared<OldRequest>(reply, meter)));
-    });
-    return reply;
+    return rpc.Call(server.address(), kShardCall, Bytes::Copy(std::as_bytes(std::span(&header, 1))), 1h);
   };
   EXPECT_EQ(ask({.remaining_us = 5000}).status().code(), Code::kDeadlineExceeded);
   EXPECT_EQ(ask({.share_sent = EncodeShare(1)}).status().code(), Code::kVersionUnavailable);
@@ -46,7 +29,7 @@ TEST(ServeCall, ALateCallIsRefusedInTheWayThatItsCallerUnderstands) {
   const ShardCallHeader call{.remaining_us = 5000, .share_sent = EncodeShare(1)};
   const ShardReplyHeader late = *ShardReplyHeader::Parse(*ask(call), call);
   EXPECT_EQ(late.flags, ShardReplyHeader::kLate);
-  EXPECT_GE(late.waited_us, 1'000'000);
+  EXPECT_GE(late.waited_us, 20'000);
 }
 
 }  // namespace

@@ -63,8 +63,7 @@ Status RunShard(const ConfigFile& file) {
                          .listen = node.listen,
                          .http_listen = node.http_listen,
                          .data_dir = node.data_dir,
-                         .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxNodeThreads)),
-                         .datagrams = TakesDatagrams(file)};
+                         .threads = static_cast<size_t>(file.Integer("threads", 1, 1, kMaxNodeThreads))};
   if (node.data_dir.empty()) file.Reject("data_dir", "is required");
   if (node.controllers.empty()) file.Reject("controllers", "is required");
   if (!file.Has("machine") && node.boot.empty())

@@ -115,7 +115,7 @@ ShardServer::ShardServer(const ShardSettings& settings, const Security& security
   store_loop_.Post([] { RunInShortTurns(0); });
   while (serving_loops_.size() < settings.threads)
     serving_loops_.push_back(std::make_unique<EventLoop>("serve"));
-  AddRoutes(settings.datagrams);
+  AddRoutes();
   if (settings.reachability != nullptr) settings.reachability->Route(*server_);
 }
 
@@ -131,7 +131,6 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
   Status status;
   agent_loop_.Call([&] {
     status = server_->Listen(settings.listen);
-    if (status.ok() && datagrams_) status = datagrams_->Listen(server_->address());
     if (status.ok()) status = agent_.Start();
   });
   SHEAF_TRY(status);
@@ -146,7 +145,6 @@ Status ShardServer::Open(const ShardSettings& settings, const Security& security
 void ShardServer::CloseSockets() {
   http_.reset();
   server_.reset();
-  datagrams_.reset();
 }
 
 Status ShardServer::Leave() {
@@ -166,17 +164,13 @@ Status ShardServer::Stop() {
   return halt_cause_;
 }
 
-void ShardServer::AddRoutes(bool datagrams) {
+void ShardServer::AddRoutes() {
   std::vector<EventLoop*> serving;
   serving.reserve(serving_loops_.size());
   for (const auto& loop : serving_loops_) serving.push_back(loop.get());
 
-  const Server::Handler on_call = std::bind_front(ServeCall, std::cref(agent_.read_path()));
-  server_->Handle(kShardCall, kReadRight | kNodeRight, on_call, serving);
-  if (datagrams) {
-    datagrams_.emplace(agent_loop_, *server_, security_,
-                       DatagramServer::Options{serving, on_call, [this] { return Members(); }});
-  }
+  server_->Handle(kShardCall, kReadRight | kNodeRight,
+                  std::bind_front(ServeCall, std::cref(agent_.read_path())), serving);
   // A reader's connection may begin with this.
   RouteToAgent(kGetView, kAnyRight, serving);
 
@@ -200,13 +194,6 @@ void ShardServer::AddRoutes(bool datagrams) {
                            kScanTable, kDiffCopies});
 }
 
-std::vector<std::string> ShardServer::Members() const {
-  std::vector<std::string> addresses;
-  for (const auto& [name, member] : agent_.catalog().members) addresses.push_back(member.node.info.address);
-  for (const NodeInfo& router : agent_.catalog().routers) addresses.push_back(router.address);
-  return addresses;
-}
-
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
   const auto handler = [this, type](Bytes request, Responder responder) {
     if (type == kScanTable && (responder.rights() & kReadRight) == 0) {
@@ -222,7 +209,7 @@ void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLo
       return responder.Send(Encode(Empty()));
     }
     if ((type == kScanCopy || type == kReplayUpload) && EventLoop::Current() == &bulk_loop_)
-      reply_pacer_.Watch(*responder.connection());
+      reply_pacer_.Watch(responder.connection());
     if (type == kGetView) {
       const Result<GetViewRequest> asked = Decode<GetViewRequest>(request);
       if (asked.ok()) security_.identity().NoteSeen(asked->known_cluster, asked->known_version);

@@ -13,7 +13,6 @@
 #include "net/server.h"
 #include "protocol/reachability.h"
 #include "shard/node_agent.h"
-#include "wire/datagram_server.h"
 
 namespace sheaf {
 
@@ -23,7 +22,6 @@ struct ShardSettings {
   std::string http_listen;  // may be empty
   std::string data_dir;
   size_t threads = 1;
-  bool datagrams = false;                // see TakesDatagrams()
   Reachability* reachability = nullptr;  // one whose calls the server answers
 };
 
@@ -54,8 +52,7 @@ class ShardServer final : private NodeHost {
 
   Status Open(const ShardSettings& settings, const Security& security);
   void CloseSockets();
-  void AddRoutes(bool datagrams);
-  std::vector<std::string> Members() const;
+  void AddRoutes();
   void RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops);
 
   Time Now() const override;
@@ -90,7 +87,6 @@ class ShardServer final : private NodeHost {
   ReplyPacer reply_pacer_{bulk_loop_};
   std::unique_ptr<Server> server_;
   const std::shared_ptr<Callers> callers_ = server_->callers();
-  std::optional<DatagramServer> datagrams_;
   std::unique_ptr<HttpEndpoint> http_;
   std::string address_;
 

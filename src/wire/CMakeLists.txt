@@ -1,1 +1,1 @@
-sheaf_library(wire DEPS sheaf_net TEST_DEPS sheaf_pki)
+sheaf_library(wire DEPS sheaf_net)

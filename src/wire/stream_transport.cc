@@ -42,7 +42,7 @@ bool StreamTransport::ReachesMachine(PeerId peer) const {
 
 Time StreamTransport::LastArrival(PeerId peer) const { return links_[peer].connection->last_arrival(); }
 
-void StreamTransport::Send(PeerId peer, uint64_t number, const Bytes& call, size_t /*reply_bytes*/) {
+void StreamTransport::Send(PeerId peer, uint64_t number, const Bytes& call) {
   Link& link = links_[peer];
   if (link.replies_owed++ == 0) owing_.push_back(peer);
   link.connection->Send(kShardCall, number, call);

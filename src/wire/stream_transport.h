@@ -24,7 +24,7 @@ class StreamTransport final : public Transport {
   void Close(PeerId peer) override;
   bool ReachesMachine(PeerId peer) const override;
   Time LastArrival(PeerId peer) const override;
-  void Send(PeerId peer, uint64_t number, const Bytes& call, size_t reply_bytes) override;
+  void Send(PeerId peer, uint64_t number, const Bytes& call) override;
   void Flush(std::span<const PeerId> last) override;
   int FlushForCaller(PeerId last) override;
   void Poll() override;

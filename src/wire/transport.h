@@ -42,11 +42,8 @@ class Transport {
   // When part of a reply last came on an open link, if it keeps track. A slow link may take long over one.
   virtual Time LastArrival(PeerId /*peer*/) const { return {}; }
 
-  // On an open link. `call` is as in model/shard_call.h, and `number` is never used again. The reply will
-  // have about `reply_bytes`. The call may stay here until Flush().
-  virtual void Send(PeerId peer, uint64_t number, const Bytes& call, size_t reply_bytes) = 0;
-  // Nobody needs that reply now, so no effort should go into it. If it comes anyway, it is handed over.
-  virtual void Forget(PeerId /*peer*/, uint64_t /*number*/) {}
+  // On an open link. `call` is as in model/shard_call.h, and `number` is never used again.
+  virtual void Send(PeerId peer, uint64_t number, const Bytes& call) = 0;
   // Ends each turn that may have used the transport. Until the next, a reply need wake the loop only if it is
   // from one of `last`, or that is empty. The others may wait for Poll().
   virtual void Flush(std::span<const PeerId> last) = 0;

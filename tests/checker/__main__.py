@@ -93,13 +93,6 @@ def _judge(folders: list[Path], arguments: argparse.Namespace) -> int:
     return 1 if verdict.broken else 0
 
 
-def _datagrams_delivered() -> int:
-    """In this process's network."""
-    lines = Path("/proc/net/snmp").read_text().splitlines()
-    names, counts = (line.split() for line in lines if line.startswith("Udp:"))
-    return int(counts[names.index("InDatagrams")])
-
-
 def main() -> int:
     parser = _parser()
     arguments = parser.parse_args()
@@ -135,8 +128,6 @@ def main() -> int:
     if enter and INSIDE not in os.environ:
         os.execvpe(enter[0], [*enter, sys.executable, *sys.orig_argv[1:]], os.environ | {INSIDE: "1"})
     run_local(options)
-    if options.network:
-        print(f"{_datagrams_delivered():>13,}  datagrams delivered")
     return _judge([options.folder], arguments)
 
 

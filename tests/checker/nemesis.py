@@ -171,7 +171,7 @@ class Nemesis:
         }
         if self._network:
             menu |= {self._isolate: 6, self._cut_one_way: 8, self._degrade: 4, self._split: 2}
-            menu |= {self._slow_every_node: 1, self._leave_one_way: 4, self._block_datagrams: 3}
+            menu |= {self._slow_every_node: 1, self._leave_one_way: 4}
         if self._machines:
             menu |= {self._skew_clock: 12, self._skew_every_clock: 4}
             menu |= {self._fill_disk: 12, self._fill_every_disk: 12}
@@ -474,13 +474,6 @@ class Nemesis:
             name = self._random.choice(readers)
             rules = [("drop", name, server, 100) for server in servers]
             self._cut(f"cut a reader off from all {to}", [way_of(name, to)], rules)
-
-    def _block_datagrams(self) -> None:
-        """It excuses nobody: TCP still passes, and must do."""
-        name = self._random.choice(("any", *self._nodes, *self._routers))
-        pair = self._random.choice(((name, "any"), ("any", name)))
-        percent = self._random.choice((5, 100))
-        self._cut(f"lose datagrams: {percent}% of {pair}", [], [("drop-udp", *pair, percent)])
 
     def _slow_every_node(self) -> None:
         """It excuses no node, so lookups stay owed while hedges cannot help."""

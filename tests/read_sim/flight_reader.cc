@@ -147,7 +147,7 @@ class FlightReader final : public Reader, private Transport, private Dispatcher:
            std::max(link.streams->outgoing, link.streams->incoming) <= now() + world_.scenario.round_trip;
   }
 
-  void Send(PeerId peer, uint64_t number, const Bytes& call, size_t /*reply_bytes*/) override {
+  void Send(PeerId peer, uint64_t number, const Bytes& call) override {
     Link& link = links_[peer];
     SHEAF_CHECK(link.state == State::kOpen);
     if (link.replies_owed++ == 0) owing_.push_back(peer);

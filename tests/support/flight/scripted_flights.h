@@ -294,7 +294,7 @@ class FlightTest : public testing::Test, private Transport, private Dispatcher::
   }
   bool ReachesMachine(PeerId peer) const override { return !losing_packets_.contains(peer); }
   Time LastArrival(PeerId peer) const override { return trickling_.contains(peer) ? now_ : Time(); }
-  void Send(PeerId peer, uint64_t number, const Bytes& call, size_t /*reply_bytes*/) override {
+  void Send(PeerId peer, uint64_t number, const Bytes& call) override {
     EXPECT_TRUE(open_.contains(peer));
     (call.empty() ? probes_ : sent_).push_back({peer, number, call, now_});
   }
