@@ -2,7 +2,7 @@
 # Fails if one of the given files under src/ includes a header of a later folder than its own.
 BEGIN {
   count = split("base model net pki config http protocol store wire cache batch view hot flight driver " \
-                "engine client capi pytorch input s3 writer planner etcd shard control grpc router " \
+                "engine client capi pytorch input s3 writer mirror planner etcd shard control grpc router " \
                 "cluster cli", folders, " ")
   for (i = 1; i <= count; i++) layer[folders[i]] = i
 }

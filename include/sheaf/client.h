@@ -59,6 +59,8 @@ struct [[gnu::abi_tag("v5")]] ClientOptions {
   std::function<bool()> interrupted;
   // The one model that it reads. It need not exist yet.
   std::string model = "default";
+  // A first floor that holds in every region, usually another client's source_floor(). See RequireSource().
+  std::string min_source;
 };
 
 // Caller-owned memory for an answer; see Answer::CopyTo. It is written only if the lookup succeeds, and never
@@ -140,6 +142,13 @@ class Client : public Reader {
   virtual ClientCounters counters() const = 0;
   // Blocks until each of the client's threads has had a turn.
   virtual Result<ClientMetrics> Metrics() const { return ClientMetrics{.counters = counters()}; }
+
+  // The floor as "CLUSTER:N". On a mirror's copy that names the source's version, and elsewhere this
+  // cluster's.
+  virtual Result<std::string> source_floor();
+  // Later lookups get that version's content or a newer one, or fail with kVersionUnavailable. CLUSTER is
+  // this cluster, or the one that the model was last copied from. Call it to fail over. It does not block.
+  virtual Status RequireSource(std::string_view floor);
 };
 
 }  // namespace sheaf

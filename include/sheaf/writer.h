@@ -119,6 +119,9 @@ struct PublishOptions {
   // that many times the memory, and the shard count must be a multiple. The cluster remembers it as it does
   // `lanes`.
   bool whole_lanes = false;
+  // A new shard count, for a publish that replaces every table. Spares take the new seats, no row is moved,
+  // and the model keeps the count. It needs the admin right. 0 keeps the present one.
+  uint32_t shards = 0;
 };
 
 struct RollbackOptions {

@@ -12,6 +12,7 @@
 #include "client/describe.h"
 #include "client/host_code.h"
 #include "client/ordered_lookup.h"
+#include "client/source_floor.h"
 #include "engine/engine.h"
 #include "net/handshake.h"
 
@@ -143,14 +144,18 @@ bool PassesGate(VersionGate& gate, uint64_t version, bool in_callback) {
   }
 }
 
+void Refuse(Status refusal, const AnswerCallback& done) {
+  const AnswerPtr answer = FailedAnswer(std::move(refusal));
+  const InHostCode host;
+  done(*answer);
+}
+
 // Whether a lookup may start. If not, it has been answered. Needs the reserve.
 bool Admit(const ProcessGuard& process, const AnswerCallback& done) {
   Status refusal = process.Check();
   if (refusal.ok() && IsReserveLow()) refusal = {Code::kNoSpace, "out of memory"};
   if (refusal.ok()) return true;
-  const AnswerPtr answer = FailedAnswer(std::move(refusal));
-  const InHostCode host;
-  done(*answer);
+  Refuse(std::move(refusal), done);
   return false;
 }
 
@@ -273,15 +278,20 @@ class OrderedClient final : public Client, public ClusterReader {
   void Start(const Request& request, AnswerCallback done, bool caller_waits) override {
     const CallsUnderWay::Call call(*calls_);
     const UseReserve reserve;
-    if (Admit(process_, done)) LookupInOrder(*engine_, *gate_, request, std::move(done), caller_waits);
+    if (!Admit(process_, done)) return;
+    if (const Status settled = SettleSource(); !settled.ok()) return Refuse(settled, done);
+    Request floored = request;
+    floored.min_version = std::max(request.min_version, source_.local());
+    LookupInOrder(*engine_, *gate_, floored, std::move(done), caller_waits);
   }
   Result<VersionInfo> Describe() override { return DescribeUnless({}); }
   Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) override {
     return UnlessOutOfMemory([&]() -> Result<VersionInfo> {
       SHEAF_TRY(process_.Check());
       SHEAF_ASSIGN(const VersionRead current, AskForCurrent(*engine_, interrupted));
+      SHEAF_TRY(WithReserve([&] { return SettleSource(); }));
       for (;;) {
-        const uint64_t floor = std::max(current.number, gate_->newest_seen());
+        const uint64_t floor = std::max({current.number, gate_->newest_seen(), source_.local()});
         SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor));
         info.in_doubt = current.in_doubt;
         if (PassesGate(*gate_, info.version, engine_->OwnsThisThread())) return info;
@@ -289,6 +299,18 @@ class OrderedClient final : public Client, public ClusterReader {
     });
   }
   uint64_t floor() const override { return gate_->floor(); }
+  Result<std::string> source_floor() override {
+    return UnlessOutOfMemory([&]() -> Result<std::string> {
+      SHEAF_TRY(process_.Check());
+      return source_.Name(floor(), *engine_->directory().view());
+    });
+  }
+  Status RequireSource(std::string_view floor) override {
+    return UnlessOutOfMemory([&]() -> Status {
+      SHEAF_TRY(process_.Check());
+      return source_.Raise(floor);
+    });
+  }
   std::unique_ptr<Reader> Snapshot(uint64_t version) override {
     const UseReserve reserve;  // Its virtual destructor brings it back to the library.
     return std::make_unique<SnapshotReader>(*engine_, *calls_, process_, version);
@@ -306,7 +328,16 @@ class OrderedClient final : public Client, public ClusterReader {
   }
 
  private:
+  Status SettleSource() {
+    if (source_.is_settled()) return {};
+    Directory& directory = engine_->directory();
+    Status settled = source_.Settle(*directory.view());
+    if (!settled.ok()) directory.Refresh();
+    return settled;
+  }
+
   const ProcessGuard process_;
+  SourceFloor source_;
   // All three are owned. Callbacks may still use them while they are being destroyed.
   VersionGate* const gate_;
   CallsUnderWay* const calls_ = new CallsUnderWay;
@@ -351,6 +382,7 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
   if (!options.cache) cluster.cache_bytes = 0;
   SHEAF_ASSIGN(const Security security, Security::Load(cluster.credentials));
   auto client = std::make_unique<OrderedClient>(options.min_version);
+  if (!options.min_source.empty()) SHEAF_TRY(client->RequireSource(options.min_source));
   EngineOptions engine{.cluster = std::move(cluster),
                        .threads = options.threads,
                        .cpus = options.cpus,
@@ -374,6 +406,12 @@ Result<std::unique_ptr<Client>> Client::Connect(const ClientOptions& options) {
   if (IsHeapFull()) return Status(Code::kNoSpace, "out of memory");
   return UnlessOutOfMemory([&] { return ConnectClient(options); });
 }
+
+Result<std::string> Client::source_floor() {
+  return Error(Code::kInvalidArgument, "this client has no cluster");
+}
+
+Status Client::RequireSource(std::string_view /*floor*/) { return source_floor().status(); }
 
 Result<VersionInfo> DescribeUnless(Reader& reader, const std::function<bool()>& interrupted) {
   auto* const waits = dynamic_cast<ClusterReader*>(&reader);

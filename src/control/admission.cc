@@ -6,6 +6,7 @@
 
 #include "base/memory_ledger.h"
 #include "control/candidate.h"
+#include "control/copies.h"
 #include "control/holders.h"
 #include "control/hosts.h"
 #include "control/input_records.h"
@@ -120,9 +121,18 @@ bool ReplacesEverything(const Catalog& catalog, const DraftRecord& draft) {
          });
 }
 
+Result<uint32_t> ShardsAskedFor(const Catalog& catalog, const BeginDraft& request, const ModelScope& scope) {
+  const uint32_t own = ShardCountOf(catalog, request.model);
+  const uint32_t shards = request.shards == 0 ? own : request.shards;
+  if (shards == own || shards == catalog.shard_count || scope.all() || request.dry_run) return shards;
+  return Error(Code::kPermissionDenied,
+               "a new shard count acts on the whole cluster, and the certificate covers only some models");
+}
+
 Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope& scope, DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
-  if (request.tables.empty()) return Error(Code::kInvalidArgument, "a publish needs at least one table");
+  if (request.tables.empty() && !request.copy)
+    return Error(Code::kInvalidArgument, "a publish needs at least one table");
   for (const TableChange& change : request.tables) {
     SHEAF_ASSIGN(draft.tables.emplace_back(), CheckChange(catalog.Current(draft.model), change));
   }
@@ -139,14 +149,19 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   SHEAF_TRY(CheckWriterKnows(catalog, request, draft.writer));
   RecordFiles(term, request, draft);
   draft.part_count = request.parts;
-  // New lanes move every row.
-  if (request.diff && request.parts == 1 && !request.lanes) PatchWherePossible(catalog, draft);
+  // New lanes or shards move every row.
+  if (request.diff && request.parts == 1 && !request.lanes && request.shards == 0)
+    PatchWherePossible(catalog, draft);
 
   const VersionRecord* current = catalog.Current(draft.model);
   if (!ReplacesEverything(catalog, draft)) {
     draft.plan = current->manifest.plan;
     PlaceLikePredecessor(term, draft);
     draft.lanes = request.lanes;
+    if (request.shards != 0 && request.shards != draft.plan.shards) {
+      return Error(Code::kInvalidArgument,
+                   "only a publish that replaces every table, or a rebalance, sets the shard count");
+    }
     if (request.lanes.value_or(0) == 0) return {};
     if (request.lanes == draft.plan.lanes && request.whole_lanes == draft.plan.whole) return {};
     return Error(Code::kInvalidArgument,
@@ -154,13 +169,15 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
   }
   // Nobody asked for a new plan, so it does not get in the way of other publishers.
   const auto other = std::ranges::find(catalog.drafts, draft.model, &DraftRecord::model);
-  if (other != catalog.drafts.end() && !request.lanes) {
+  if (other != catalog.drafts.end() && !request.lanes && request.shards == 0) {
     draft.plan = current != nullptr ? current->manifest.plan : other->plan;
     for (DraftTable& table : draft.tables) table.entry.laned |= draft.plan.whole;
     PlaceLikePredecessor(term, draft);
     return {};
   }
-  return ChoosePlan(term, request, ShardCountOf(catalog, draft.model), draft);
+  SHEAF_ASSIGN(const uint32_t shards, ShardsAskedFor(catalog, request, scope));
+  draft.sets_shards = request.shards != 0;
+  return ChoosePlan(term, request, shards, draft);
 }
 
 // For a rollback to a retired version: one with the same rows, to which the draft gives the target's label
@@ -210,6 +227,7 @@ Status PlanRestore(const Catalog& catalog, const BeginDraft& request, DraftRecor
   draft.plan = WithoutRemovedLanes(catalog, source->manifest);
   draft.lanes = source->lanes.value_or(0) != 0 && draft.plan.whole ? draft.plan.lanes : source->lanes;
   draft.traffic = source->traffic;
+  draft.sets_shards = promotes && source->sets_shards;
   if (draft.label.empty() && !draft.sets_meta) draft.label = source->manifest.label;
   return {};
 }
@@ -224,12 +242,7 @@ Status PlanRebalance(const Term& term, const BeginDraft& request, const ModelSco
     draft.tables.push_back({table, ChangeKind::kReplace});
   draft.part_count = source->manifest.plan.shards;
   draft.senders.resize(draft.part_count);
-  const uint32_t own = ShardCountOf(term.catalog, draft.model);
-  const uint32_t shards = request.shards == 0 ? own : request.shards;
-  if (shards != own && shards != term.catalog.shard_count && !scope.all() && !request.dry_run) {
-    return Error(Code::kPermissionDenied,
-                 "a new shard count acts on the whole cluster, and the certificate covers only some models");
-  }
+  SHEAF_ASSIGN(const uint32_t shards, ShardsAskedFor(term.catalog, request, scope));
   SHEAF_TRY(ChoosePlan(term, request, shards, draft));
   SimplifyRebalance(term.catalog, draft);
   if (draft.label.empty() && !draft.ChangesOnlyLanes()) draft.label = source->manifest.label;
@@ -242,6 +255,11 @@ bool ChangesPlan(const Catalog& catalog, const DraftRecord& draft) {
          (draft.kind == DraftKind::kPublish && current != nullptr && draft.plan != current->manifest.plan);
 }
 
+bool OnlyPatches(const DraftRecord& draft) {
+  return draft.terms.wholes.empty() && std::ranges::count(draft.tables, ChangeKind::kPatch,
+                                                          &DraftTable::change) == std::ssize(draft.tables);
+}
+
 // Whether the draft would most likely fail, or make the other fail, if it began now. Two drafts that write
 // the same table do not wait for each other, since the first one's publisher may be dead: the first to commit
 // wins.
@@ -251,8 +269,11 @@ bool MustWaitFor(const Catalog& catalog, const DraftRecord& draft, const DraftRe
   if (other.ChangesOnlyLanes()) return ChangesPlan(catalog, draft);
   if (draft.kind == DraftKind::kRebalance || other.kind == DraftKind::kRebalance) return true;
   if (draft.kind == DraftKind::kPromotion || other.hold) return false;
-  if (other.state == DraftState::kWriting)
-    return ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft);
+  // A rebuild with no base overwrites deltas, whatever its plan.
+  if (other.state == DraftState::kWriting) {
+    return ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft) &&
+           !(other.overtakes_deltas && catalog.IsUpgraded() && OnlyPatches(draft));
+  }
   // Such deltas may come without a gap, so only those that were there first are waited for.
   const bool came_later = draft.asked != Ticket() && draft.asked < other.asked;
   if (IsFreeDelta(catalog, other) && (IsFreeDelta(catalog, draft) || came_later)) return false;
@@ -442,8 +463,10 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const
   SHEAF_TRY(CheckBase(term.catalog, request));
   if (const std::string_view option = OptionThatNeedsUpgrade(request); !option.empty())
     SHEAF_TRY(CheckUpgraded(term, option));
+  SHEAF_TRY(CheckCopyRules(term.catalog, request));
   DraftRecord draft;
   draft.model = request.model;
+  draft.copy = request.copy;
   draft.hold = request.hold;
   draft.meta = request.meta;
   draft.overtakes_deltas = request.kind == DraftKind::kPublish && !request.base && !request.diff;

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "control/copies.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/recovery.h"
@@ -285,6 +286,7 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
   composed.version.manifest.model = draft.model;
   composed.version.manifest.held = draft.hold;
   composed.version.kind = draft.kind;
+  SHEAF_TRY(ComposeSource(catalog, draft, composed.version.manifest));
   SHEAF_TRY(composed.version.manifest.Validate());
   return composed;
 }
@@ -310,6 +312,7 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
     entry.rows = digest.rows;
     candidate.tables[i].digest = digest;
   }
+  SHEAF_TRY(CheckEqualsSource(draft, candidate));
   candidate.shard_checksums.clear();
   for (const auto& tables : shards) candidate.shard_checksums.push_back(ShardChecksum(tables));
   return {};
@@ -385,6 +388,7 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
       table.overtook = written && (overwrites || (is_backup && goes_back));
     }
     table.withdrawn_in = table.rolled_back || table.overtook ? table.changed_in : LastWithdrawal(old);
+    if (draft.copy && !same) GuardCopiedTable(old, table);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "net/vitals.h"
 #include "protocol/control_client.h"
 #include "protocol/leader_notice.h"
+#include "protocol/mirror_messages.h"
 
 namespace sheaf {
 namespace {
@@ -29,7 +30,7 @@ constexpr Duration kRollInterval = 1s;
 constexpr Duration kRollIntervalAtStart = 100ms;
 constexpr Duration kEtcdCheckInterval = 30s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 21> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 23> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -51,6 +52,8 @@ constexpr std::array<std::pair<uint16_t, Rights>, 21> kRoutes = {{
     {kReserveStop, kAdminRight},
     {kGetHistory, kAnyRight},
     {kNoteReading, kAnyRight},
+    {kWatchModel, kPublishRight},
+    {kClaimParts, kPublishRight},
 }};
 
 int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }

@@ -9,8 +9,10 @@
 namespace sheaf {
 
 Status DraftCalls::OnBeginDraft(BeginDraft request, const Leader::Reply& reply) {
-  if (request.kind == DraftKind::kRebalance && !request.dry_run) {
-    return Error(Code::kPermissionDenied, "a rebalance needs the admin right");
+  if (NeedsAdmin(request)) {
+    return Error(Code::kPermissionDenied,
+                 request.kind == DraftKind::kRebalance ? "a rebalance" : "a new shard count",
+                 " needs the admin right");
   }
   return OnBegin(std::move(request), reply);
 }

@@ -12,6 +12,7 @@
 #include "control/input_rules.h"
 #include "control/levels.h"
 #include "control/membership.h"
+#include "control/mirror_calls.h"
 #include "control/models.h"
 #include "control/numbering.h"
 #include "control/retention.h"
@@ -175,6 +176,10 @@ class Leader::Impl {
         return With(payload, commands_, &CommandCalls::OnReserveStop, reply);
       case kNoteReading:
         return With(payload, *this, &Impl::OnNoteReading, reply);
+      case kWatchModel:
+        return With(payload, mirrors_, &MirrorCalls::OnWatch, reply);
+      case kClaimParts:
+        return With(payload, mirrors_, &MirrorCalls::OnClaim, reply);
       case kGetHistory:
         reply(Encode(term_.in_force ? ListEvents(*term_.in_force, state_.scope) : EventList()));
         return {};
@@ -287,6 +292,7 @@ class Leader::Impl {
   WaitingCalls calls_{state_};
   Heartbeats heartbeats_{state_, calls_};
   DraftCalls drafts_{state_, calls_};
+  MirrorCalls mirrors_{state_, calls_};
   CommandCalls commands_{state_, calls_, [this] { Upkeep(); }};
   Retention retention_;
   Time upkeep_at_;

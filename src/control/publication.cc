@@ -247,7 +247,7 @@ Status Publication::Commit(const CommitDraft& request) {
     return {};
   }
   if (draft->kind != DraftKind::kRebalance) SHEAF_TRY(CheckParts(*draft));
-  SHEAF_TRY(SettleIdOrigins(*draft));
+  if (!draft->copy) SHEAF_TRY(SettleIdOrigins(*draft));
   BackdateCopy(term_.catalog, *draft);
   ClearIfUnsent(term_.catalog, term_.key_pages, *draft);
   draft->commit_requested = true;
@@ -542,6 +542,7 @@ void Publication::Publish(DraftRecord& draft) {
   if (draft.hold) {
     draft.candidate->lanes = draft.lanes;
     draft.candidate->traffic = draft.traffic;
+    draft.candidate->sets_shards = draft.sets_shards;
   } else {
     RecordChanges(catalog, draft.candidate->manifest);
     KeepCurrentIfDue(catalog, draft.model, term_.unix_s);
@@ -560,7 +561,8 @@ void Publication::Publish(DraftRecord& draft) {
   catalog.stamp.published = number;
   std::erase_if(fully_copied_, [&](uint64_t each) { return catalog.FindVersion(each) == nullptr; });
   if (draft.min_copies == 2 || DescribeMissingCopies(term_, number).empty()) fully_copied_.insert(number);
-  if (draft.kind == DraftKind::kRebalance) SetShardCount(catalog, draft.model, draft.plan.shards);
+  if (draft.kind == DraftKind::kRebalance || (draft.sets_shards && !draft.hold))
+    SetShardCount(catalog, draft.model, draft.plan.shards);
   if (!draft.hold) RememberServed(catalog, draft.model);
   RememberPublished(catalog, draft, number, term_.unix_s);
   term_.Log("published version ", number, " from ", DraftKindName(draft.kind), ' ', draft.id);

@@ -34,6 +34,13 @@ Status Readings::Note(Term& term, const NoteReading& request, const ModelScope& 
   return {};
 }
 
+void Readings::KeepOnly(Term& term, const Uid& job, const std::string& model,
+                        const std::set<uint64_t>& numbers) {
+  for (auto& [number, jobs] : jobs_) jobs.erase(job);
+  for (const uint64_t number : numbers) std::ignore = Note(term, {.number = number, .job = job}, {{model}});
+  Expire(term);
+}
+
 void Readings::Expire(Term& term) {
   std::map<uint64_t, Jobs> left;
   for (VersionRecord& version : term.catalog.versions) {

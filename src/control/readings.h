@@ -4,6 +4,8 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
+#include <string>
 
 #include "model/model_name.h"
 #include "protocol/admin_messages.h"
@@ -19,6 +21,8 @@ class Readings {
 
   // kOverloaded beyond those.
   Status Note(Term& term, const NoteReading& request, const ModelScope& scope);
+  // Ends the job's reading of all but these, and notes those of them that are the model's and can be kept.
+  void KeepOnly(Term& term, const Uid& job, const std::string& model, const std::set<uint64_t>& numbers);
   // Takes the mark off each version whose jobs have all ended or fallen silent.
   void Expire(Term& term);
 

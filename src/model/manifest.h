@@ -57,6 +57,19 @@ struct TableEntry {
   bool operator==(const TableEntry&) const = default;
 };
 
+// The version of another cluster that a mirror last copied into a model.
+struct VersionSource {
+  std::string cluster;  // its name
+  Uid founding;
+  uint64_t number = 0;
+  Uid identity;
+  uint64_t erasures = 0;    // that cluster's mark for the version's list of erased IDs
+  bool is_changed = false;  // someone else has published here since, so the model is no longer a copy
+  SHEAF_FIELDS(cluster, founding, number, identity, erasures, is_changed)
+
+  bool operator==(const VersionSource&) const = default;
+};
+
 struct Manifest {
   uint64_t number = 0;
   Uid identity;
@@ -67,8 +80,11 @@ struct Manifest {
   uint32_t model_serial = kDefaultModel;  // never reused, so it tells apart two models that had one name
   bool held = false;                      // it is never current, and is read only by its number
   Metadata meta;
-  SHEAF_FIELDS(number, identity, label, plan, tables, model, model_serial, held, meta)
+  std::optional<VersionSource> source;
+  SHEAF_FIELDS(number, identity, label, plan, tables, model, model_serial, held, meta, source)
 
+  // Null unless this is an exact copy of that version.
+  const VersionSource* copied_from() const { return source && !source->is_changed ? &*source : nullptr; }
   VersionId id() const { return {.model = model_serial, .number = number, .identity = identity}; }
   std::optional<uint32_t> FindTable(std::string_view name) const;
   // The most shards that one batch of requests can call, since it keeps to one lane.

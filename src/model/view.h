@@ -69,8 +69,10 @@ struct View {
   std::vector<Uid> ancestors;            // as in ClusterId
   std::optional<uint32_t> predecessor;   // the serial of the model whose hot lists it starts with
   std::vector<uint32_t> serials_by_age;  // of `models`, the oldest first; none from an earlier release
+  std::string cluster_name;              // likewise
   SHEAF_FIELDS(cluster, revision, nodes, routers, versions, caller_limits, coming, model, model_serial, held,
-               others, published, released, models, served, first, ancestors, predecessor, serials_by_age)
+               others, published, released, models, served, first, ancestors, predecessor, serials_by_age,
+               cluster_name)
 
   ClusterId cluster_id() const { return {{}, cluster, ancestors}; }
 

@@ -243,6 +243,7 @@ const TableEntry* FindTableIn(const VersionRecord* version, std::string_view nam
 
 View MakeView(const Catalog& catalog, const GetViewRequest& request) {
   View view;
+  view.cluster_name = catalog.cluster_name;
   view.model = request.model;
   view.model_serial = catalog.Model(request.model).serial;
   view.first = catalog.Model(request.model).first;

@@ -134,8 +134,9 @@ struct VersionRecord {
   std::optional<Traffic> traffic;
   std::optional<int64_t> replaced_unix_s;  // if it is kept by its age, which counts from then
   bool is_read = false;                    // control/readings.h
+  bool sets_shards = false;                // for a held version, likewise its draft's
   SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released, pinned,
-               promoted_as, lanes, traffic, replaced_unix_s, is_read)
+               promoted_as, lanes, traffic, replaced_unix_s, is_read, sets_shards)
 
   // Nothing if there is none yet, or this copy of the catalog lacks it.
   std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
@@ -211,6 +212,17 @@ struct DraftTerms {
   SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes, is_export, predecessor, inputs, fewest_rows, sent)
 };
 
+// What makes a publish a mirror's (control/copies.h).
+struct CopyTerms {
+  VersionSource source;
+  uint64_t checksum = 0;  // the ContentChecksum that it must come to
+  // For the mirrors that join it. The source's nodes find a patch since this version, unless the table is one
+  // of those that are compared with the copy's.
+  VersionId since;
+  std::set<std::string> compared;
+  SHEAF_FIELDS(source, checksum, since, compared)
+};
+
 //   kWriting ──► kSealing ──► kProposed ──► published ──► retired
 //       └───────────┴─────────────┴──► aborted
 enum class DraftState : uint8_t {
@@ -283,11 +295,13 @@ struct DraftRecord {
   std::set<std::string> restored;
   bool is_writer_named = false;
   uint64_t unsent_in = 0;  // if not 0, the pages showed then that its delta had never been published
+  std::optional<CopyTerms> copy;
+  bool sets_shards = false;  // it is a publish that asked for its plan's shard count
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
                hopeless_for, terms, author, model, hold, meta, overtakes_deltas, asked, commit_requested,
                sets_meta, lanes, traffic, is_rerun, disputed_part, writer, min_copies, retire_early,
-               room_round, restored, is_writer_named, unsent_in)
+               room_round, restored, is_writer_named, unsent_in, copy, sets_shards)
 
   const DraftTable* FindTable(std::string_view name) const;
   // Whether it is a rebalance that adds or removes whole lanes, and so has no parts (control/lane_change.h).

@@ -173,7 +173,7 @@ Status ControlClient::Report(const DraftStatus& status) const {
 Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   NameAttempt(request);
   request.model = options_.model;
-  const bool needs_admin = request.kind == DraftKind::kRebalance && !request.dry_run;
+  const bool needs_admin = NeedsAdmin(request);
   Time give_up = Now() + options_.patience;
   Time report_at = Now() + kControlHold;
   DraftRef begun;
@@ -329,6 +329,15 @@ Result<KeepVersions> ControlClient::Keep(KeepVersions request) {
 }
 
 Status ControlClient::Note(const NoteReading& request) { return Call<Empty>(kNoteReading, request).status(); }
+
+Result<WatchedModel> ControlClient::Watch(WatchModel request) {
+  request.model = options_.model;
+  return Call<WatchedModel>(kWatchModel, request);
+}
+
+Result<ClaimedParts> ControlClient::Claim(const ClaimParts& request) {
+  return Call<ClaimedParts>(kClaimParts, request);
+}
 
 Status ControlClient::Reserve(const ReserveStop& request) {
   return Command<Empty>(kReserveStop, request).status();

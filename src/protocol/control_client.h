@@ -8,6 +8,7 @@
 
 #include "protocol/admin_messages.h"
 #include "protocol/draft_messages.h"
+#include "protocol/mirror_messages.h"
 
 namespace sheaf {
 
@@ -76,6 +77,8 @@ class ControlClient {
   Result<StopVerdict> CanStop(std::vector<std::string> nodes, std::optional<StopTurn> turn = {});
   Result<EventList> GetHistory();
   Status Note(const NoteReading& request);
+  Result<WatchedModel> Watch(WatchModel request);
+  Result<ClaimedParts> Claim(const ClaimParts& request);
 
   // Commands. After kUnknownOutcome one may take effect, until a later one on the same subject has. After any
   // other error it never will.

@@ -17,6 +17,8 @@ uint64_t InputChecksum(std::span<const TableTally> sent) {
 std::string_view OptionThatNeedsUpgrade(const BeginDraft& request) {
   if (!request.restored.empty()) return "a rollback of single tables";
   if (request.whole_lanes) return "whole lanes";
+  if (request.copy) return "a mirror";
+  if (request.kind == DraftKind::kPublish && request.shards != 0) return "a publish with --shards";
   return request.min_copies == 3 ? "a publish with --min-copies 3" : "";
 }
 

@@ -76,7 +76,7 @@ struct BeginDraft {
   bool allow_shrink = false;  // lets a table lose more than half of its rows
 
   uint64_t rollback_to = 0;  // kRollback and kPromotion
-  uint32_t shards = 0;       // kRebalance; 0 keeps the count
+  uint32_t shards = 0;       // kRebalance, or a publish that replaces every table; 0 keeps the count
 
   // For a rebalance, or a publish that replaces every table. The cluster remembers both for later plans.
   std::optional<uint32_t> lanes;  // 0 leaves the count to the planner
@@ -107,11 +107,17 @@ struct BeginDraft {
   bool retire_early = false;       // likewise
   std::set<std::string> restored;  // kRollback: only these tables, if there are any
   bool whole_lanes = false;        // with `lanes`
+  std::optional<CopyTerms> copy;   // kPublish with a base, which may then have no tables
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
                idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
                model, hold, meta, asked, is_export, like, writer, min_copies, retire_early, restored,
-               whole_lanes)
+               whole_lanes, copy)
 };
+
+// Whether it goes to kBeginRebalance, which needs the admin right: spares may take new seats.
+inline bool NeedsAdmin(const BeginDraft& request) {
+  return (request.kind == DraftKind::kRebalance || request.shards != 0) && !request.dry_run;
+}
 
 // The option that an earlier release would pass over, and so do something else than was asked. Empty if none.
 std::string_view OptionThatNeedsUpgrade(const BeginDraft& request);

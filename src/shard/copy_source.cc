@@ -33,6 +33,48 @@ Result<ChangedKeys> ChangesBetween(const Copy& from, const Copy& to, const DiffC
   return changes;
 }
 
+Result<ScanCursor> CursorOf(const ScanTable& request) {
+  if (request.cursor.empty()) return ScanCursor();
+  const Result<ScanCursor> cursor = Decode<ScanCursor>(request.cursor);
+  return cursor.ok() ? cursor : Error(Code::kInvalidArgument, "the scan's cursor is malformed");
+}
+
+// Both give nothing if they meet damage.
+std::optional<ScannedRows> CountDifferences(const Copy& wanted, const Copy& base) {
+  ScannedRows reply;
+  for (const CopyTable& table : base.tables()) {
+    uint64_t& count = reply.counts[table.name];
+    const ScanOrders::Source ids = DifferenceOf(*wanted.FindSnapshot(table.name, table.row_bytes),
+                                                base.FindSnapshot(table.name, table.row_bytes));
+    if (!ids.list([&](uint64_t) { ++count; })) return std::nullopt;
+  }
+  return reply;
+}
+
+// All stripes share a table's sorted IDs, so none frees them. The store does, once nobody asks.
+std::optional<ScannedRows> ScanStripe(const Copy& wanted, const Copy* base, const ScanTable& request,
+                                      ScanCursor cursor) {
+  ScannedRows reply;
+  for (size_t bytes = 0; cursor.table < wanted.tables().size() && bytes < kWriterScanBytes / 2;) {
+    const CopyTable& table = wanted.tables()[cursor.table];
+    const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
+    const uint64_t step = ScanCursor::StepFor(kWriterScanBytes, table.row_bytes);
+    cursor.content = ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest() : Digest());
+    cursor.position = std::max(cursor.position, step * ((request.stripe + cursor.table) % request.stripes));
+    ScanChunk piece = wanted.ScanPiece(cursor, kWriterScanBytes, base);
+    if (piece.damaged) return std::nullopt;
+    for (RecordBatch& batch : piece.batches) {
+      bytes += batch.ids.size() + batch.rows.size() + batch.deleted.size();
+      reply.batches.push_back(std::move(batch));
+    }
+    if (piece.done && request.stripes == 1) wanted.EndScan(cursor);
+    cursor.position += step * request.stripes;
+    if (piece.done) cursor = {.table = cursor.table + 1};
+  }
+  if (cursor.table < wanted.tables().size()) reply.next = Encode(cursor);
+  return reply;
+}
+
 }  // namespace
 
 Result<CopyHandle> CopySource::Find(const ShardStore& store, const CopyKey& key) const {
@@ -142,15 +184,40 @@ Result<ScanChunk> CopySource::Scan(const ShardStore& store, const ScanCopy& requ
   return chunk;
 }
 
+Result<ScannedRows> CopySource::ScanForMirror(const ShardStore& store, const Copy& copy,
+                                              const ScanTable& request, const ScanCursor& cursor) const {
+  if (request.stripe >= request.stripes) return Error(Code::kInvalidArgument, "the scan has no such stripe");
+  std::vector<std::string> names = request.whole;
+  names.insert(names.end(), request.patched.begin(), request.patched.end());
+  const Copy wanted = copy.Select(names);
+  if (wanted.tables().size() != names.size())
+    return Error(Code::kUnknownTable, "the scan names a table twice, or one that the version lacks");
+  std::optional<Copy> base;
+  if (!request.patched.empty()) {
+    SHEAF_ASSIGN(const CopyHandle found, Find(store, {request.base, request.shard}));
+    base.emplace(found->Select(request.patched));
+    const auto is_alike = [&](const CopyTable& table) {
+      return wanted.HasTable(table.name, table.row_bytes);
+    };
+    if (std::ranges::count_if(base->tables(), is_alike) != std::ssize(request.patched))
+      return Error(Code::kInvalidArgument, "the two versions have different tables");
+  }
+  std::optional<ScannedRows> reply = request.counts_only && base
+                                         ? CountDifferences(wanted, *base)
+                                         : ScanStripe(wanted, base ? &*base : nullptr, request, cursor);
+  if (reply) return *std::move(reply);
+  if (base) std::ignore = reads_.NoteDamaged(base->key());
+  return reads_.NoteDamaged(copy.key());
+}
+
 Result<ScannedRows> CopySource::ScanForWriter(const ShardStore& store, const ScanTable& request) const {
   SHEAF_ASSIGN(const CopyHandle copy, Find(store, {request.version, request.shard}));
+  SHEAF_ASSIGN(const ScanCursor cursor, CursorOf(request));
+  if (request.table.empty()) return ScanForMirror(store, *copy, request, cursor);
   const Copy wanted = copy->Select({&request.table, 1});
   if (wanted.tables().empty()) return Error(Code::kUnknownTable, "unknown table ", request.table);
-  const Result<ScanCursor> cursor =
-      request.cursor.empty() ? ScanCursor() : Decode<ScanCursor>(request.cursor);
-  if (!cursor.ok()) return Error(Code::kInvalidArgument, "the scan's cursor is malformed");
 
-  ScanChunk chunk = wanted.Scan(*cursor, kWriterScanBytes);
+  ScanChunk chunk = wanted.Scan(cursor, kWriterScanBytes);
   if (chunk.damaged) return reads_.NoteDamaged(copy->key());
   ScannedRows reply{.digest = wanted.tables()[0].digest,
                     .records = {.table = request.table, .row_bytes = wanted.row_bytes(0)},

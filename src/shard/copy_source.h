@@ -29,6 +29,8 @@ class CopySource {
   bool Release(Time now);
 
  private:
+  Result<ScannedRows> ScanForMirror(const ShardStore& store, const Copy& copy, const ScanTable& request,
+                                    const ScanCursor& cursor) const;
   struct Kept {
     CopyHandle copy;
     Time until;

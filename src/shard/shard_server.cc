@@ -48,6 +48,12 @@ Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, 
     SHEAF_TRY(models.Admit(asked.from, scope));
     return models.Admit(asked.to, scope);
   }
+  if (type == kScanTable) {
+    const Result<ScanTable> scan = Decode<ScanTable>(request);
+    const Status admitted = scan.ok() && !scan->base.empty() ? models.Admit(scan->base, scope) : Status();
+    if (admitted.code() == Code::kVersionUnavailable) return {Code::kNotFound, admitted.message()};
+    SHEAF_TRY(admitted);
+  }
   if (type != kWriteRows && type != kFinishUpload && type != kScanTable) return {};
   const Result<Subject> subject = Decode<Subject>(request);
   Status admitted = subject.ok() ? models.Admit(subject->draft_or_version, scope) : Status();

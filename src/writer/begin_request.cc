@@ -23,6 +23,7 @@ BeginDraft RequestWith(const PublishOptions& options, uint32_t parts) {
           .base = options.base,
           .parts = parts,
           .allow_shrink = options.allow_shrink,
+          .shards = options.shards,
           .lanes = options.lanes,
           .allow_reshape = options.allow_reshape,
           .allow_numbering = options.allow_numbering,

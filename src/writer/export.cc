@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "input/folder_writer.h"
-#include "writer/fetch_rows.h"
 #include "writer/table_changes.h"
 
 namespace sheaf {
@@ -45,25 +44,6 @@ Status CheckHasTablesOf(const Manifest& one, const Manifest& other) {
   return {};
 }
 
-Status CopyChangedRows(Reader& snapshot, const TableEntry& table, TableChanges& changes,
-                       const std::function<bool()>& interrupted, const RowSink& sink) {
-  const size_t row_bytes = table.shape.row_bytes();
-  FetchedRows fetched;
-  Digest digest;
-  SHEAF_TRY(changes.written_ids.Take(0, [&](std::span<const uint64_t> ids) -> Status {
-    while (!ids.empty()) {
-      const std::span<const uint64_t> some = ids.first(std::min(ids.size(), MostRowsToFetch(table.shape)));
-      ids = ids.subspan(some.size());
-      SHEAF_TRY(FetchRows(snapshot, table.name, table.shape, some, interrupted, fetched));
-      for (size_t i = 0; i < some.size(); ++i) digest.Add(some[i], &fetched.rows[i * row_bytes], row_bytes);
-      SHEAF_TRY(sink(std::as_bytes(some), fetched.rows));
-    }
-    return {};
-  }));
-  if (digest == changes.written) return {};
-  return Error(Code::kCorrupt, "the changed rows of table ", table.name, " do not match their checksums");
-}
-
 }  // namespace
 
 Result<Exported> ExportVersion(const std::filesystem::path& folder, ScannedVersion version,
@@ -103,7 +83,9 @@ Result<Exported> ExportChanges(const std::filesystem::path& folder, ScannedVersi
     return write({.rows = changes.written.rows,
                   .fill =
                       [&](const RowSink& sink) {
-                        return CopyChangedRows(snapshot, table, changes, user.interrupted, sink);
+                        return CopyChangedRows(
+                            snapshot, table, changes, user.interrupted,
+                            [&](auto ids, ByteSpan rows) { return sink(std::as_bytes(ids), rows); });
                       },
                   .deletes = changes.removed,
                   .fill_deletes = [&](const IdSink& sink) { return changes.removed_ids.Take(0, sink); }});

@@ -5,6 +5,7 @@
 
 #include "base/hash.h"
 #include "base/random.h"
+#include "writer/fetch_rows.h"
 
 namespace sheaf {
 namespace {
@@ -78,6 +79,25 @@ Result<TableChanges> FindChanges(const ChecksumScan& before, const ChecksumScan&
     SHEAF_TRY(Merge(old_rows, new_rows, changes));
   }
   return changes;
+}
+
+Status CopyChangedRows(Reader& snapshot, const TableEntry& table, TableChanges& changes,
+                       const std::function<bool()>& interrupted, const ChangedRowSink& sink) {
+  const size_t row_bytes = table.shape.row_bytes();
+  FetchedRows fetched;
+  Digest digest;
+  SHEAF_TRY(changes.written_ids.Take(0, [&](std::span<const uint64_t> ids) -> Status {
+    while (!ids.empty()) {
+      const std::span<const uint64_t> some = ids.first(std::min(ids.size(), MostRowsToFetch(table.shape)));
+      ids = ids.subspan(some.size());
+      SHEAF_TRY(FetchRows(snapshot, table.name, table.shape, some, interrupted, fetched));
+      for (size_t i = 0; i < some.size(); ++i) digest.Add(some[i], &fetched.rows[i * row_bytes], row_bytes);
+      SHEAF_TRY(sink(some, fetched.rows));
+    }
+    return {};
+  }));
+  if (digest == changes.written) return {};
+  return Error(Code::kCorrupt, "the changed rows of table ", table.name, " do not match their checksums");
 }
 
 }  // namespace sheaf

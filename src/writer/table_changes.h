@@ -5,6 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "model/manifest.h"
+#include "sheaf/client.h"
 #include "writer/spill.h"
 #include "writer/table_diff.h"
 
@@ -22,5 +24,11 @@ struct TableChanges {
 // disk for each row of each version, and 8 for each change.
 Result<TableChanges> FindChanges(const ChecksumScan& before, const ChecksumScan& after, uint64_t most_rows,
                                  size_t rows_in_memory = kDiffRowsInMemory);
+
+using ChangedRowSink = std::function<Status(std::span<const uint64_t> ids, ByteSpan rows)>;
+
+// Looks the written rows up in the later version. They must add up to the checksums that chose them.
+Status CopyChangedRows(Reader& snapshot, const TableEntry& table, TableChanges& changes,
+                       const std::function<bool()>& interrupted, const ChangedRowSink& sink);
 
 }  // namespace sheaf

@@ -1,22 +1,23 @@
 #include "writer/table_scan.h"
 
 #include <algorithm>
-#include <deque>
 #include <future>
 #include <thread>
 
-#include "protocol/scan_messages.h"
 #include "writer/retry.h"
 
 namespace sheaf {
 namespace {
 
 constexpr size_t kShardsAtOnce = 8;
+constexpr size_t kRequestsAtOnce = 64;
 constexpr Duration kShortestTimeout = 2s;
 constexpr Duration kSortingPerRow = 1us;  // A node sorts its IDs for the first chunk, at low priority.
 constexpr Duration kPause = 200ms;
 
 using TimedReply = std::pair<Result<ScannedRows>, Duration>;
+
+Duration TimeToSort(uint64_t rows) { return kShortestTimeout + kSortingPerRow * rows; }
 
 Digest DigestOf(const RecordBatch& records, bool checksums_only) {
   if (!checksums_only) {
@@ -34,8 +35,8 @@ Digest DigestOf(const RecordBatch& records, bool checksums_only) {
 
 struct TableScanner::ShardScan {
   ScanTable request;
-  uint32_t row_bytes = 0;
   Duration timeout{};
+  Duration later_timeout{};       // if that is longer: once every holder has failed
   std::vector<NodeInfo> untried;  // The first is being asked.
   std::future<TimedReply> reply;
   Time progressed = Now();
@@ -54,6 +55,10 @@ TableScanner::TableScanner(Security security, Options options)
 
 Status TableScanner::Locate() {
   SHEAF_ASSIGN(HeldVersion found, options_.locate());
+  return Use(std::move(found));
+}
+
+Status TableScanner::Use(HeldVersion found) {
   SHEAF_TRY(found.manifest.Validate());
   if (found.holders.size() != found.manifest.plan.shards ||
       std::ranges::any_of(found.holders, &std::vector<NodeInfo>::empty)) {
@@ -71,31 +76,62 @@ Status TableScanner::Scan(const std::string& table, Content content, const Visit
   const Placement placement(version_.manifest.plan, entry);
   const bool checksums_only = content == Content::kChecksums;
 
-  uint64_t rows = 0;
+  const size_t row_bytes = checksums_only ? sizeof(uint64_t) : entry.shape.row_bytes();
+  const Duration timeout = TimeToSort(entry.rows / placement.width());
   std::deque<ShardScan> scans;
-  for (uint32_t begun = 0; begun < placement.width() || !scans.empty();) {
-    if (begun < placement.width() && scans.size() < kShardsAtOnce) {
-      Ask(scans.emplace_back(ShardScan{
-          .request = {.shard = placement.FirstShard(0) + begun++,
-                      .table = table,
-                      .checksums_only = checksums_only,
-                      .job = options_.job},
-          .row_bytes = static_cast<uint32_t>(checksums_only ? sizeof(uint64_t) : entry.shape.row_bytes()),
-          .timeout = kShortestTimeout + kSortingPerRow * (entry.rows / placement.width())}));
+  for (uint32_t offset = 0; offset < placement.width(); ++offset) {
+    scans.push_back({.request = {.shard = placement.FirstShard(0) + offset,
+                                 .table = table,
+                                 .checksums_only = checksums_only},
+                     .timeout = timeout});
+  }
+  uint64_t rows = 0;
+  const auto receive = [&](ShardScan& scan, const ScannedRows& reply) -> Status {
+    SHEAF_TRY(reply.records.Validate());
+    if (reply.records.row_bytes != row_bytes)
+      return Error(Code::kConflict, "its shape changed during the scan");
+    scan.received += DigestOf(reply.records, checksums_only);
+    if (scan.done && scan.received != reply.digest)
+      return Error(Code::kCorrupt, "the rows from ", scan.untried.front().name,
+                   " do not match their checksum");
+    rows += reply.records.upserts();
+    return visit(reply.records);
+  };
+  SHEAF_TRY(RunAll(std::move(scans), kShardsAtOnce, receive));
+  if (rows == entry.rows) return {};
+  return Error(Code::kCorrupt, "the nodes gave ", rows, " of the ", entry.rows, " rows of table ", table);
+}
+
+Status TableScanner::Run(std::span<const ScanTable> requests, uint64_t rows_to_sort, uint64_t most_rows,
+                         const std::function<Status(const ScannedRows&)>& visit) {
+  if (version_.holders.empty()) SHEAF_TRY(Locate());
+  std::deque<ShardScan> scans;
+  for (const ScanTable& request : requests)
+    scans.push_back(
+        {.request = request, .timeout = TimeToSort(rows_to_sort), .later_timeout = TimeToSort(most_rows)});
+  return RunAll(std::move(scans), kRequestsAtOnce, [&](ShardScan&, const ScannedRows& reply) -> Status {
+    for (const RecordBatch& batch : reply.batches) SHEAF_TRY(batch.Validate());
+    return visit(reply);
+  });
+}
+
+Status TableScanner::RunAll(std::deque<ShardScan> waiting, size_t at_once, const Receiver& receive) {
+  std::deque<ShardScan> scans;
+  while (!waiting.empty() || !scans.empty()) {
+    if (!waiting.empty() && scans.size() < at_once) {
+      Ask(scans.emplace_back(std::move(waiting.front())));
+      waiting.pop_front();
       continue;
     }
     ShardScan scan = std::move(scans.front());
     scans.pop_front();
-    const uint32_t shard = scan.request.shard;
-    SHEAF_TRY(Receive(scan, visit).Within(Cat("table ", table, ", shard ", shard)));
-    if (scan.done) {
-      rows += scan.received.rows;
-    } else {
-      Ask(scans.emplace_back(std::move(scan)));
-    }
+    const ScanTable& request = scan.request;
+    SHEAF_TRY(Receive(scan, receive)
+                  .Within(Cat(request.table.empty() ? "" : Cat("table ", request.table, ", "), "shard ",
+                              request.shard)));
+    if (!scan.done) Ask(scans.emplace_back(std::move(scan)));
   }
-  if (rows == entry.rows) return {};
-  return Error(Code::kCorrupt, "the nodes gave ", rows, " of the ", entry.rows, " rows of table ", table);
+  return {};
 }
 
 void TableScanner::EndJob() {
@@ -123,6 +159,7 @@ std::vector<NodeInfo> TableScanner::HoldersOf(uint32_t shard) const {
 void TableScanner::Ask(ShardScan& scan) {
   if (scan.untried.empty()) scan.untried = HoldersOf(scan.request.shard);
   scan.request.version = version_.manifest.identity;
+  scan.request.job = options_.job;
   asked_.insert(scan.untried.front().address);
   const auto promise = std::make_shared<std::promise<TimedReply>>();
   scan.reply = promise->get_future();
@@ -133,23 +170,17 @@ void TableScanner::Ask(ShardScan& scan) {
                                         });
 }
 
-Status TableScanner::Receive(ShardScan& scan, const Visitor& visit) {
+Status TableScanner::Receive(ShardScan& scan, const Receiver& receive) {
   do {
     SHEAF_TRY(options_.poll());
   } while (scan.reply.wait_for(kPause) != std::future_status::ready);
   const auto [reply, took] = scan.reply.get();
   if (!reply.ok()) return MoveOn(scan, reply.status());
 
-  const RecordBatch& records = reply->records;
-  SHEAF_TRY(records.Validate());
-  if (records.row_bytes != scan.row_bytes) return Error(Code::kConflict, "its shape changed during the scan");
-  scan.received += DigestOf(records, scan.request.checksums_only);
   scan.request.cursor = Bytes::Copy(reply->next);
   scan.done = reply->next.empty();
-  if (scan.done && scan.received != reply->digest) {
-    return Error(Code::kCorrupt, "the rows from ", scan.untried.front().name, " do not match their checksum");
-  }
-  SHEAF_TRY(visit(records));
+  SHEAF_TRY(receive(scan, *reply));
+  failed_nodes_.erase(scan.untried.front().name);
   scan.progressed = Now();
   scan.rounds = 0;
   if (took <= scan.timeout) {
@@ -170,11 +201,13 @@ Status TableScanner::MoveOn(ShardScan& scan, const Status& failure) {
     scan.refusal = failure;
   }
   failed_nodes_.insert(scan.untried.front().name);
+  prompt_nodes_.erase(scan.untried.front().name);
   scan.untried.erase(scan.untried.begin());
   if (!scan.untried.empty()) return {};
   Status refusal = std::exchange(scan.refusal, {});
   if (!std::exchange(scan.may_pass, false)) return refusal;
   waits_for_slow_replies_ = true;
+  scan.timeout = std::max(scan.timeout, scan.later_timeout);
   if (Status located = Locate(); !located.ok() && !WorthRetrying(located.code())) return located;
   if (scan.rounds++ > 0 && Now() - scan.progressed > options_.patience)
     return Error(Code::kUnavailable,

@@ -2,14 +2,17 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "model/records.h"
 #include "model/view.h"
 #include "net/rpc_client.h"
+#include "protocol/scan_messages.h"
 
 namespace sheaf {
 
@@ -37,17 +40,26 @@ class TableScanner {
 
   // Succeeds only if the visitor got each row once, and they add up to the nodes' own digests.
   Status Scan(const std::string& table, Content content, const Visitor& visit);
+  // Follows each of these to its end, many at a time, in the version that was located. Nothing checks that
+  // the replies add up. `rows_to_sort` is how many a node may have to go through before its first reply, and
+  // `most_rows` how many at worst.
+  Status Run(std::span<const ScanTable> requests, uint64_t rows_to_sort, uint64_t most_rows,
+             const std::function<Status(const ScannedRows&)>& visit);
+  // Later scans read this version. The connections stay.
+  Status Use(HeldVersion found);
   // Tells the nodes that were asked, and waits a little for each to tell the leader.
   void EndJob();
 
  private:
   struct ShardScan;
+  using Receiver = std::function<Status(ShardScan&, const ScannedRows&)>;
 
   Status Locate();
+  Status RunAll(std::deque<ShardScan> waiting, size_t at_once, const Receiver& receive);
   std::vector<NodeInfo> HoldersOf(uint32_t shard) const;  // the likeliest first
   void Ask(ShardScan& scan);
   // Waits for one reply, and visits it if it came.
-  Status Receive(ShardScan& scan, const Visitor& visit);
+  Status Receive(ShardScan& scan, const Receiver& receive);
   Status MoveOn(ShardScan& scan, const Status& failure);
 
   Options options_;

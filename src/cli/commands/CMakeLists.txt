@@ -3,6 +3,7 @@ sheaf_library(commands EXCLUDE main.cc DEPS
   sheaf_client
   sheaf_cluster
   sheaf_controller
+  sheaf_mirror
   sheaf_writer
   sheaf_pki
   sheaf_planner

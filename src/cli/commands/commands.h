@@ -12,6 +12,7 @@ void AddClusterCommands(Command& parent);
 void AddDraftCommands(Command& parent);
 void AddExplainCommand(Command& parent);
 void AddExportCommand(Command& parent);
+void AddMirrorCommand(Command& parent);
 void AddHistoryCommand(Command& parent);
 void AddInitCommand(Command& parent);
 void AddLookupCommand(Command& parent);

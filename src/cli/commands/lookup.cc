@@ -21,6 +21,7 @@ struct LookupFlags : ClusterFlags {
   bool routed = false;
   std::optional<uint64_t> version;
   std::optional<uint64_t> min_version;
+  std::string min_source;
   uint32_t deadline_ms = kDefaultDeadlineMs;
   bool allow_partial = false;
   std::vector<std::string> arguments;
@@ -104,6 +105,8 @@ Status RunLookup(const LookupFlags& flags) {
   if (flags.version && flags.min_version) {
     return Error(Code::kInvalidArgument, "give --version or --min-version, not both");
   }
+  if (flags.version && !flags.min_source.empty())
+    return Error(Code::kInvalidArgument, "give --version or --min-source, not both");
   if (flags.version == 0U) return Error(Code::kInvalidArgument, "there is no version 0: the first is 1");
   SHEAF_ASSIGN(const std::vector<TableIds> tables, ParseTableIds(flags.arguments));
   SHEAF_ASSIGN(const auto client,
@@ -111,7 +114,8 @@ Status RunLookup(const LookupFlags& flags) {
                                 .direct = flags.direct,
                                 .cache = false,
                                 .path = flags.routed ? std::optional(LookupPath::kRouters) : std::nullopt,
-                                .model = flags.model}));
+                                .model = flags.model,
+                                .min_source = flags.min_source}));
   const std::unique_ptr<Reader> snapshot = flags.version ? client->Snapshot(*flags.version) : nullptr;
   SHEAF_ASSIGN(const Rows rows, Read(snapshot ? *snapshot : *client, tables, flags));
   if (rows.in_doubt) std::cerr << DoubtNotice(rows.version) << '\n';
@@ -128,6 +132,8 @@ void AddLookupCommand(Command& parent) {
       .Option("--routed", &flags.routed, "Ask only routers")
       .Option("--version", &flags.version, "Read exactly this retained version, which may be held")
       .Option("--min-version", &flags.min_version, "Read this version or a newer one")
+      .Option("--min-source", &flags.min_source,
+              "CLUSTER:N: on a mirror's copy, read that version's content or a newer one")
       .Option("--deadline-ms", &flags.deadline_ms, "How long to wait for the rows, once connected")
       .Option("--allow-partial", &flags.allow_partial, "Mark unanswered IDs unavailable instead of failing")
       .Required("IDS", &flags.arguments, "TABLE=ID,ID... or TABLE=@FILE; @- is standard input")

@@ -18,6 +18,7 @@ int main(int argc, char** argv) {
   AddDraftCommands(root);
   AddVerifyCommand(root);
   AddExportCommand(root);
+  AddMirrorCommand(root);
   AddPlanCommand(root);
   AddRepublishCommands(root);
   AddModelCommands(root);

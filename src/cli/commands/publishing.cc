@@ -122,6 +122,8 @@ void AddPublishFlags(Command& command, PublishOptions& options, std::vector<std:
       .Option("--retire-early", &options.retire_early,
               "If the nodes lack room, first retire the version that the commit would")
       .Option("--lanes", &options.lanes, "Fix the lane count, when replacing every table; 0 for automatic")
+      .Option("--shards", &options.shards,
+              "Take this shard count, when replacing every table; spares fill new seats")
       .Option("--whole-lanes", &options.whole_lanes, kWholeLanesHelp)
       .Option("--like", &options.like,
               "The model whose input new tables are held to; by default the newest whose name differs only "

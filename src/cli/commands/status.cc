@@ -100,6 +100,8 @@ Json VersionJson(const VersionStatus& version) {
                             {"whole_lanes", manifest.plan.whole},
                             {"wide_shards", manifest.plan.wide_shards},
                             {"batch_shards", manifest.BatchShards()}});
+  if (const VersionSource* source = manifest.copied_from())
+    json.Set("source", Json::Object({{"cluster", source->cluster}, {"version", source->number}}));
   if (HasHistory(version)) {
     json.Set("kind", DraftKindName(version.kind))
         .Set("content", version.content)

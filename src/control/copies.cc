@@ -1,0 +1,50 @@
+#include "control/copies.h"
+
+#include <algorithm>
+
+#include "protocol/mirror_messages.h"
+
+namespace sheaf {
+
+Status CheckCopyRules(const Catalog& catalog, const BeginDraft& request) {
+  if (!request.copy) return {};
+  if (request.kind != DraftKind::kPublish || !request.base || request.hold || request.diff)
+    return Error(Code::kInvalidArgument, "a mirror's draft is a plain publish with a base");
+  if (request.copy->source.cluster.size() > kMaxLabelBytes)
+    return Error(Code::kInvalidArgument, "a source's name has at most ", kMaxLabelBytes, " bytes");
+  const auto is_copy = [&](const DraftRecord& draft) { return draft.model == request.model && draft.copy; };
+  if (std::ranges::none_of(catalog.drafts, is_copy)) return {};
+  return Error(Code::kConflict, "another mirror has begun a draft");
+}
+
+Status ComposeSource(const Catalog& catalog, const DraftRecord& draft, Manifest& manifest) {
+  const VersionRecord* current = catalog.Current(draft.model);
+  if (!draft.copy) {
+    manifest.source = current != nullptr ? current->manifest.source : std::nullopt;
+    if (manifest.source && draft.kind != DraftKind::kRebalance) manifest.source->is_changed = true;
+    return {};
+  }
+  manifest.source = draft.copy->source;
+  manifest.meta = draft.meta;
+  if (catalog.CurrentNumber(draft.model) == draft.began_at) return {};
+  return Error(Code::kConflict, "version ", catalog.CurrentNumber(draft.model),
+               " was published after the mirror's base, version ", draft.began_at);
+}
+
+Status CheckEqualsSource(const DraftRecord& draft, const VersionRecord& candidate) {
+  if (!draft.copy) return {};
+  std::vector<Digest> digests;
+  digests.reserve(candidate.tables.size());
+  for (const TableRecord& table : candidate.tables) digests.push_back(table.digest);
+  if (ContentChecksum(candidate.manifest, digests) == draft.copy->checksum) return {};
+  return Error(Code::kCorrupt,
+               "the copy's tables, types, dimensions or checksums would differ from those of ",
+               draft.copy->source.cluster, ':', draft.copy->source.number);
+}
+
+void GuardCopiedTable(const TableRecord& before, TableRecord& table) {
+  table.overtook = before.overtook || before.rolled_back;
+  table.withdrawn_in = table.changed_in;
+}
+
+}  // namespace sheaf

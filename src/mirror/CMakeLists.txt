@@ -1,0 +1,1 @@
+sheaf_library(mirror DEPS sheaf_writer)

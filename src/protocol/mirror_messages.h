@@ -1,0 +1,83 @@
+// From a mirror to the leading controllers of its two clusters. Both calls are level 5's, need the publish
+// right, and are answered only by a leader with proof, so no answer is in doubt.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "protocol/draft_messages.h"
+
+namespace sheaf {
+
+inline constexpr uint16_t kWatchModel = 160;  // WatchModel -> WatchedModel
+inline constexpr uint16_t kClaimParts = 161;  // ClaimParts -> ClaimedParts
+
+struct WatchModel {
+  std::string model = kDefaultModelName;
+  uint64_t number = 0;  // of a version that has been current; 0 for the current one
+  Uid known;            // while this is the current one, the answer waits for up to kControlHold
+  // If set, `keeps` and the answer's version stay as for a NoteReading, and the job's others are let go.
+  Uid job;
+  std::set<uint64_t> keeps;
+  bool ends_job = false;  // then none stays
+  SHEAF_FIELDS(model, number, known, job, keeps, ends_job)
+};
+
+struct WatchedTable {
+  Digest digest;
+  uint64_t rebuilt_in = 0;  // the last version that replaced it, unless a rollback has come since
+  bool numbered = false;
+  SHEAF_FIELDS(digest, rebuilt_in, numbered)
+};
+
+struct WatchedVersion {
+  Manifest manifest;
+  std::vector<WatchedTable> tables;            // in the manifest's order
+  std::vector<std::vector<NodeInfo>> holders;  // for each shard; first those that are up and have it
+  DraftRef made_by;                            // unless that was long ago
+  uint64_t erasures = 0;                       // the mark of its list
+  SHEAF_FIELDS(manifest, tables, holders, made_by, erasures)
+};
+
+struct OpenCopy {
+  DraftRef draft;
+  CopyTerms terms;
+  SHEAF_FIELDS(draft, terms)
+};
+
+struct WatchedModel {
+  std::string cluster;  // its name, or else its founding
+  Uid founding;
+  NumberSet skipped;                      // as in the catalog
+  bool is_known = false;                  // the request's `known` is still current
+  std::optional<WatchedVersion> version;  // unless that is so, or there is none
+  std::optional<OpenCopy> copying;        // a mirror's draft in the model
+  SHEAF_FIELDS(cluster, founding, skipped, is_known, version, copying)
+};
+
+// One number for the name, the shape and the rows of every table. `digests` is in the manifest's order.
+uint64_t ContentChecksum(const Manifest& manifest, std::span<const Digest> digests);
+
+inline constexpr Duration kClaimLasts = 4s;
+
+// Shares a draft's parts among mirrors. A claim only saves work: any writer may still write any part. The
+// call keeps the draft alive.
+struct ClaimParts {
+  Uid draft;
+  Uid job;
+  std::set<uint32_t> writing;  // these claims are renewed, and the job's others end
+  uint32_t wanted = 0;
+  SHEAF_FIELDS(draft, job, writing, wanted)
+};
+
+struct ClaimedParts {
+  std::vector<uint32_t> parts;  // that are missing, and were nobody's
+  uint32_t missing = 0;         // 0 also if the draft has ended
+  SHEAF_FIELDS(parts, missing)
+};
+
+}  // namespace sheaf
