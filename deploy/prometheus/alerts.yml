@@ -137,6 +137,17 @@ groups:
         annotations:
           summary: "An authority that {{ $labels.instance }} trusts expires within two weeks"
 
+      # A mirror that has refused to go on exits, so one that was there in the last hour and is gone counts too.
+      - alert: SheafMirrorLagging
+        expr: >
+          min by (model) (sheaf_mirror_lag_seconds) > 60
+          or count by (model) (last_over_time(sheaf_mirror_lag_seconds[1h]))
+          unless count by (model) (sheaf_mirror_lag_seconds)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The copy of {{ $labels.model }} is over a minute behind its source, or has no mirror
+
       - alert: SheafProcessDown
         expr: up{job="sheaf"} == 0
         for: 10m

@@ -246,3 +246,19 @@ tests:
             exp_annotations: {summary: The certificate of soon expires within two weeks}
           - exp_labels: {severity: ticket, instance: leader}
             exp_annotations: {summary: The certificate of leader expires within two weeks}
+
+  - name: a copy that lags or has lost its mirrors is noticed, and one with a sound mirror is not
+    interval: 1m
+    input_series:
+      - {series: 'sheaf_mirror_lag_seconds{model="cut", instance="a"}', values: 0+60x10}
+      - {series: 'sheaf_mirror_lag_seconds{model="gone", instance="b"}', values: 1 1 stale}
+      - {series: 'sheaf_mirror_lag_seconds{model="sound", instance="c"}', values: 0+60x10}
+      - {series: 'sheaf_mirror_lag_seconds{model="sound", instance="d"}', values: 1x10}
+    alert_rule_test:
+      - eval_time: 9m
+        alertname: SheafMirrorLagging
+        exp_alerts:
+          - exp_labels: {severity: ticket, model: cut}
+            exp_annotations: {summary: "The copy of cut is over a minute behind its source, or has no mirror"}
+          - exp_labels: {severity: ticket, model: gone}
+            exp_annotations: {summary: "The copy of gone is over a minute behind its source, or has no mirror"}

@@ -63,7 +63,7 @@ PublisherOptions OptionsFor(const Target& target) {
 
 PublishOptions OptionsOf(const OptionFields& fields) {
   const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta, like, writer,
-               min_copies, retire_early, lanes, whole_lanes] = fields;
+               min_copies, retire_early, lanes, whole_lanes, shards] = fields;
   return {.key = key,
           .label = label,
           .base = base,
@@ -78,7 +78,8 @@ PublishOptions OptionsOf(const OptionFields& fields) {
           .writer = writer,
           .min_copies = min_copies,
           .retire_early = retire_early,
-          .whole_lanes = whole_lanes};
+          .whole_lanes = whole_lanes,
+          .shards = shards};
 }
 
 }  // namespace sheaf::python

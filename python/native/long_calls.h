@@ -27,7 +27,7 @@ using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::c
 // predecessor, the writer, the least copies, whether to retire early, the lanes and whether they are whole.
 using OptionFields =
     std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool, bool, Metadata,
-               std::string, std::string, uint32_t, bool, std::optional<uint32_t>, bool>;
+               std::string, std::string, uint32_t, bool, std::optional<uint32_t>, bool, uint32_t>;
 // The cluster, the model, and the patience in milliseconds.
 using Target = std::tuple<std::string, std::string, double>;
 

@@ -164,6 +164,8 @@ class Connection {
   void SetInDoubt(bool in_doubt) const { dynamic_cast<InMemoryClient&>(*Open()).SetInDoubt(in_doubt); }
 
   uint64_t Floor() { return given_ = Open()->floor(); }
+  std::string SourceFloor() const { return ValueOrRaise(Open()->source_floor()); }
+  void RequireSource(const std::string& floor) const { RaiseIfFailed(Open()->RequireSource(floor)); }
 
   // In the order of the fields of sheaf.ClientMetrics.
   nb::tuple Metrics() const {
@@ -323,6 +325,8 @@ void BindLookups(nb::module_& module) {
                     std::string>())
       .def("close", &Connection::Close)
       .def("floor", &Connection::Floor)
+      .def("source_floor", &Connection::SourceFloor)
+      .def("require_source", &Connection::RequireSource)
       .def("accept", &Connection::Accept)
       .def("metrics", &Connection::Metrics)
       .def("describe", &Connection::Describe, "version"_a.none())

@@ -187,7 +187,8 @@ class Client(Reader):
     """Reads one model's newest version, and never goes back to an older one.
 
     `cluster` is a client configuration file, or the folder of a local cluster. `path` and `cache_bytes`
-    override the file's, and `direct` is short for `path="direct"`. `min_version` is the first floor.
+    override the file's, and `direct` is short for `path="direct"`. `min_version` is the first floor, and
+    `min_source` one that holds in every region.
     A client does not survive fork(): make one in each process.
     """
 
@@ -201,6 +202,7 @@ class Client(Reader):
         direct: bool = False,
         threads: int = 1,
         min_version: int = 0,
+        min_source: str | None = None,
         connect_timeout_ms: float = 10_000,
     ) -> None:
         if path not in (None, *_PATHS):
@@ -212,11 +214,22 @@ class Client(Reader):
             os.fspath(cluster), direct, threads, min_version, connect_timeout_ms, way, cache_bytes, model
         )
         super().__init__(connection, None)
+        if min_source is not None:
+            self.require_source(min_source)
 
     @property
     def floor(self) -> int:
         """The newest version returned or described so far. Pass it to another client as `min_version`."""
         return self._connection.floor()
+
+    @property
+    def source_floor(self) -> str:
+        """The floor as "CLUSTER:N", which on a mirror's copy names the source's version."""
+        return self._connection.source_floor()
+
+    def require_source(self, floor: str) -> None:
+        """To fail over: later lookups get that version's content or a newer one, or else fail."""
+        self._connection.require_source(floor)
 
     def metrics(self) -> ClientMetrics:
         """Totals since the client connected, and the state of each server that it calls."""

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/thread.h"
+#include "writer/guarded_publisher.h"
 
 namespace sheaf {
 namespace {

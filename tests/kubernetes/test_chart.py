@@ -3,6 +3,7 @@
 import json
 import re
 import subprocess
+import tomllib
 
 import pytest
 
@@ -124,9 +125,25 @@ def test_shard_nodes_restart_for_their_own_settings_only() -> None:
     assert not revisions("shard.config.threads=4") & revisions()
 
 
+def test_each_mirrored_model_has_a_follower_with_the_sources_own_certificate() -> None:
+    source = ("mirror.source.controllers={east:7100}", "mirror.source.seeds={east:7101}")
+    settings = ("mirror.models={ctr,Ads_2}", *source)
+    assert helm("lint --strict", *settings).returncode == 0
+    assert "component: mirror" not in render() + render("mirror=null")
+    for model in ("ctr", "Ads_2"):
+        follower = one_object(render(*settings), f"--model={model}")
+        (annotations,) = re.findall(r"annotations: (.*)", follower)
+        config = tomllib.loads(json.loads(annotations)["sheaf/config"])
+        assert (config["controllers"], config["tls_key"]) == (["east:7100"], "/etc/sheaf-source-tls/tls.key")
+        assert '"release-name-source"' in follower
+        usage = run(PROGRAMS / "sheaf", "mirror", "--help")
+        assert all(flag in usage for flag in re.findall(r"--[a-z]+", follower))
+
+
 @pytest.mark.parametrize(
     ("setting", "cause"),
     [
+        ("mirror.models={ctr}", "mirror.source"),
         ("zones={p,q}", "three zones"),
         ("shards=0", "shards"),
         ("shrads=2", "shrads"),

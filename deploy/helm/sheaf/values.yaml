@@ -29,7 +29,7 @@ dnsCacheSeconds: 30
 tls:
   clusterName: ""  # needed if the certificates name none
   # Each has the keys ca.crt, tls.crt and tls.key. By default it is RELEASE-node, RELEASE-router and so on.
-  secrets: {node: "", controller: "", router: "", admin: "", etcd-member: "", etcd-controller: ""}
+  secrets: {node: "", controller: "", router: "", admin: "", etcd-member: "", etcd-controller: "", source: ""}
 
 # In each role, `config` takes further keys of its configuration file. A change of podAnnotations restarts it safely.
 shard:
@@ -63,6 +63,16 @@ etcd:
   existing: []  # host:port of each member, to use your own etcd
   storage: {size: 4Gi, className: ""}
   resources: {requests: {cpu: 250m}, limits: {memory: 1Gi}}
+  podAnnotations: {}
+  nodeSelector: {}
+  tolerations: []
+
+# Keeps these models copies of another cluster's, whose certificate is in tls.secrets.source. Empty it to fail over.
+mirror:
+  models: []
+  source: {controllers: [], seeds: [], clusterName: ""}  # as in a client's file; its nodes must be reachable too
+  replicas: 1  # for each model; they share large versions, and stand in for each other
+  resources: {requests: {cpu: 1}, limits: {memory: 2Gi}}
   podAnnotations: {}
   nodeSelector: {}
   tolerations: []
