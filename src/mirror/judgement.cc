@@ -48,20 +48,21 @@ const TableEntry& EntryOf(const Manifest& manifest, const std::string& name) {
   return manifest.tables[*position];
 }
 
-Result<Standing> Judge(const WatchedModel& source, const WatchedModel& copy, bool is_fresh, bool overwrites) {
+Result<CopyStanding> JudgeCopy(const WatchedModel& source, const WatchedModel& copy, bool is_fresh,
+                               bool overwrites) {
   if (source.founding == copy.founding)
     return Error(Code::kInvalidArgument, "the source and the copy are the same cluster, ", source.cluster);
-  if (!copy.version) return Standing::kBehind;
+  if (!copy.version) return CopyStanding::kBehind;
   const Manifest& served = copy.version->manifest;
   const Manifest& target = source.version->manifest;
-  if (IsOf(served.source, source) && served.copied_from() != nullptr) return Standing::kCurrent;
+  if (IsOf(served.source, source) && served.copied_from() != nullptr) return CopyStanding::kCurrent;
   // After a fail-over, the source's versions may follow on from this very one.
   if (IsOf(target.source, copy))
-    return target.copied_from() != nullptr ? Standing::kCurrent : Standing::kBehind;
+    return target.copied_from() != nullptr ? CopyStanding::kCurrent : CopyStanding::kBehind;
   const std::string loss = FindWhatWouldBeLost(source, served);
-  if (loss.empty()) return Standing::kBehind;
-  if (!is_fresh) return Standing::kAhead;
-  if (overwrites) return Standing::kBehind;
+  if (loss.empty()) return CopyStanding::kBehind;
+  if (!is_fresh) return CopyStanding::kAhead;
+  if (overwrites) return CopyStanding::kBehind;
   return Error(Code::kConflict, "version ", served.number, " of ", copy.cluster, ' ', loss,
                ": to replace it with the source's content, pass --overwrite");
 }
@@ -72,37 +73,37 @@ VersionId BaseOf(const WatchedModel& source, const WatchedModel& copy) {
   return {.number = copied->number, .identity = copied->identity};
 }
 
-Routes ChooseRoutes(const WatchedVersion& target, const WatchedVersion* served, const WatchedVersion* base,
-                    uint64_t base_number) {
-  Routes routes;
+Crossing ChooseCrossing(const WatchedVersion& target, const WatchedVersion* served,
+                        const WatchedVersion* base, uint64_t base_number) {
+  Crossing crossing;
   const Manifest& manifest = target.manifest;
   for (size_t i = 0; i < manifest.tables.size(); ++i) {
     const TableEntry& table = manifest.tables[i];
     const std::optional<uint32_t> old =
         served != nullptr ? served->manifest.FindTable(table.name) : std::nullopt;
     if (!old || served->manifest.tables[*old].shape != table.shape) {
-      routes.whole.push_back(table.name);
+      crossing.whole.push_back(table.name);
       continue;
     }
     if (served->tables[*old].digest == target.tables[i].digest) continue;
     if (base != nullptr && base->manifest.plan.shards == manifest.plan.shards &&
         Placement(base->manifest.plan, EntryOf(base->manifest, table.name)) ==
             Placement(manifest.plan, table)) {
-      routes.patched.push_back(table.name);
+      crossing.patched.push_back(table.name);
       continue;
     }
     const bool is_rebuilt = base_number != 0 && target.tables[i].rebuilt_in > base_number;
-    (is_rebuilt || table.shape.row_bytes() <= kComparedBytes ? routes.whole : routes.compared)
+    (is_rebuilt || table.shape.row_bytes() <= kComparedBytes ? crossing.whole : crossing.compared)
         .push_back(table.name);
   }
   for (size_t i = 0; served != nullptr && i < served->tables.size(); ++i) {
     const std::string& name = served->manifest.tables[i].name;
-    if (!manifest.FindTable(name)) routes.dropped.push_back(name);
+    if (!manifest.FindTable(name)) crossing.dropped.push_back(name);
   }
-  return routes;
+  return crossing;
 }
 
-BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Routes routes,
+BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Crossing crossing,
                         const std::map<std::string, uint64_t>& counts) {
   const WatchedVersion& target = *source.version;
   const Manifest& manifest = target.manifest;
@@ -115,8 +116,8 @@ BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Ro
                                    .identity = manifest.identity,
                                    .erasures = target.erasures},
                         .checksum = ContentChecksum(manifest, digests),
-                        .since = routes.patched.empty() ? VersionId() : BaseOf(source, copy),
-                        .compared = {routes.compared.begin(), routes.compared.end()}};
+                        .since = crossing.patched.empty() ? VersionId() : BaseOf(source, copy),
+                        .compared = {crossing.compared.begin(), crossing.compared.end()}};
   // The source's own publisher has answered to these guards.
   BeginDraft request{.label = manifest.label,
                      .base = copy.version ? copy.version->manifest.number : 0,
@@ -140,20 +141,21 @@ BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Ro
          .numbered = change == ChangeKind::kReplace && target.tables[position].numbered});
     bytes += records * (sizeof(uint64_t) + shape.row_bytes());
   };
-  for (const std::string& name : routes.patched) {
+  for (const std::string& name : crossing.patched) {
     const uint64_t count = counts.contains(name) ? counts.at(name) : 0;
     if (static_cast<double>(count) > kMostPatchedShare * static_cast<double>(EntryOf(manifest, name).rows)) {
-      routes.whole.push_back(name);
+      crossing.whole.push_back(name);
     } else {
       add(name, ChangeKind::kPatch, count);
     }
   }
-  for (const std::string& name : routes.whole) add(name, ChangeKind::kReplace, EntryOf(manifest, name).rows);
+  for (const std::string& name : crossing.whole)
+    add(name, ChangeKind::kReplace, EntryOf(manifest, name).rows);
   const uint64_t most_parts = std::clamp<uint64_t>(manifest.plan.shards, kMostScannedParts, kMaxShards);
   const uint64_t scanned_parts = request.tables.empty() ? 0 : std::min((bytes / kPartBytes) + 1, most_parts);
   request.parts = static_cast<uint32_t>(ComparedParts(terms) + scanned_parts);
-  for (const std::string& name : routes.compared) add(name, ChangeKind::kPatch, 0);
-  for (const std::string& name : routes.dropped)
+  for (const std::string& name : crossing.compared) add(name, ChangeKind::kPatch, 0);
+  for (const std::string& name : crossing.dropped)
     request.tables.push_back({.name = name, .change = ChangeKind::kDrop});
   return request;
 }

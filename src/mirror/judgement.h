@@ -11,7 +11,7 @@
 
 namespace sheaf {
 
-enum class Standing : uint8_t {
+enum class CopyStanding : uint8_t {
   kBehind,   // the source's version may be copied
   kCurrent,  // the copy has it
   kAhead,    // the copy has a later one, so the source must be asked again
@@ -19,13 +19,14 @@ enum class Standing : uint8_t {
 
 // `source` has a version. kConflict if copying it would withdraw something that the source does not have,
 // unless `overwrites`. `is_fresh` says that the source was asked after the copy.
-Result<Standing> Judge(const WatchedModel& source, const WatchedModel& copy, bool is_fresh, bool overwrites);
+Result<CopyStanding> JudgeCopy(const WatchedModel& source, const WatchedModel& copy, bool is_fresh,
+                               bool overwrites);
 
 // The source's version that the copy has, or an empty one.
 VersionId BaseOf(const WatchedModel& source, const WatchedModel& copy);
 
 // The tables that differ, by the way in which their rows cross.
-struct Routes {
+struct Crossing {
   std::vector<std::string> whole;
   std::vector<std::string> patched;   // the source's nodes send their differences from the base
   std::vector<std::string> compared;  // the mirror joins both clusters' checksums, and looks up what differs
@@ -34,12 +35,12 @@ struct Routes {
 
 // `served` is the copy's version, if it has one. `base` is the source's version with the same rows, if that
 // is still retained, and `base_number` its number, if the copy has one.
-Routes ChooseRoutes(const WatchedVersion& target, const WatchedVersion* served, const WatchedVersion* base,
-                    uint64_t base_number);
+Crossing ChooseCrossing(const WatchedVersion& target, const WatchedVersion* served,
+                        const WatchedVersion* base, uint64_t base_number);
 
 // `counts` has the number of records in each of the patched tables. Moves those that have changed almost
 // everywhere to the whole ones. The request has no key.
-BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Routes routes,
+BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Crossing crossing,
                         const std::map<std::string, uint64_t>& counts);
 
 // One part's work. Every mirror that joins a draft works out the same.

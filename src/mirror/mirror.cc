@@ -48,7 +48,7 @@ Result<std::unique_ptr<Mirror>> Mirror::Connect(MirrorOptions options) {
   mirror->copiers_.resize(mirror->options_.streams);
   SHEAF_ASSIGN(mirror->source_, ControlLink::Connect(mirror->OptionsFor(mirror->options_.source)));
   SHEAF_ASSIGN(mirror->copy_, ControlLink::Connect(mirror->OptionsFor(mirror->options_.copy)));
-  SHEAF_ASSIGN(mirror->watch_, SourceWatch::Start(mirror->source_->cluster()));
+  SHEAF_ASSIGN(mirror->watch_, SourceWatch::Start(mirror->source_->cluster(), mirror->options_.follows));
   return mirror;
 }
 
@@ -94,17 +94,17 @@ Result<bool> Mirror::Step() {
   const VersionSource* copied = copy.version ? copy.version->manifest.copied_from() : nullptr;
   const uint64_t base = copied != nullptr ? copied->number : 0;
   std::shared_ptr<const WatchedModel> source;
-  Result<Standing> standing = Standing::kAhead;
+  Result<CopyStanding> standing = CopyStanding::kAhead;
   for (const bool is_fresh : {false, true}) {
-    if (!standing.ok() || *standing != Standing::kAhead) break;
+    if (!standing.ok() || *standing != CopyStanding::kAhead) break;
     SHEAF_ASSIGN(source, watch_->Take(base, is_fresh ? asked_at : Time::min(), options_.interrupted));
-    standing = Judge(*source, copy, is_fresh, options_.overwrites);
+    standing = JudgeCopy(*source, copy, is_fresh, options_.overwrites);
   }
   if (!standing.ok()) return refusal_ = standing.status();
 
   const Manifest& newest = source->version->manifest;
   if (goal_ == 0) goal_ = newest.number;
-  const bool is_current = *standing == Standing::kCurrent;
+  const bool is_current = *standing == CopyStanding::kCurrent;
   const uint64_t behind = BaseOf(*source, copy).number;
   copied_ = is_current ? newest.number : behind < newest.number ? behind : 0;
   watch_->NoteCopied(copied_);
@@ -120,9 +120,9 @@ Result<bool> Mirror::Step() {
     return true;
   }
 
-  SHEAF_ASSIGN(const Transfer transfer, copy.copying ? Join(*source, copy) : Begin(*source, copy));
-  const DraftRef& draft = transfer.copying.draft;
-  if (const Status written = WriteParts(transfer); !written.ok()) {
+  SHEAF_ASSIGN(const CopyJob job, copy.copying ? Join(*source, copy) : Begin(*source, copy));
+  const DraftRef& draft = job.copying.draft;
+  if (const Status written = WriteParts(job); !written.ok()) {
     if (std::exchange(troubled_draft_, draft.id) != draft.id) troubles_ = 0;
     if (!options_.interrupted() &&
         (++troubles_ >= kMostTroubles || written.code() == Code::kVersionUnavailable))
@@ -130,7 +130,7 @@ Result<bool> Mirror::Step() {
     return written;
   }
   SHEAF_TRY(copy_->control().Commit({.draft = draft, .wait_for_routers = false}));
-  last_target_ = transfer.target;
+  last_target_ = job.target;
   return false;
 }
 
@@ -140,7 +140,7 @@ Result<WatchedVersion> Mirror::FindInSource(const WatchedModel& source, const Ve
   return FetchVersion(source_->control(), id.number, id.identity);
 }
 
-Result<Transfer> Mirror::Begin(const WatchedModel& source, const WatchedModel& copy) {
+Result<CopyJob> Mirror::Begin(const WatchedModel& source, const WatchedModel& copy) {
   const WatchedVersion& target = *source.version;
   const VersionId since = BaseOf(source, copy);
   std::optional<WatchedVersion> base = std::exchange(last_target_, std::nullopt);
@@ -151,21 +151,21 @@ Result<Transfer> Mirror::Begin(const WatchedModel& source, const WatchedModel& c
       SHEAF_ASSIGN(base, std::move(retained));
     }
   }
-  const Routes routes =
-      ChooseRoutes(target, copy.version ? &*copy.version : nullptr, base ? &*base : nullptr, since.number);
+  const Crossing crossing =
+      ChooseCrossing(target, copy.version ? &*copy.version : nullptr, base ? &*base : nullptr, since.number);
   SHEAF_ASSIGN(PartCopier* const copier, CopierOf(0));
-  SHEAF_ASSIGN(const auto counts, copier->Count(target, since, routes.patched));
-  BeginDraft request = DescribeCopy(source, copy, routes, counts);
+  SHEAF_ASSIGN(const auto counts, copier->Count(target, since, crossing.patched));
+  BeginDraft request = DescribeCopy(source, copy, crossing, counts);
   request.min_copies = options_.min_copies;
   SHEAF_ASSIGN(const DraftStatus draft, copy_->control().Begin(request));
-  if (draft.part_count > 1 || !routes.compared.empty()) {
+  if (draft.part_count > 1 || !crossing.compared.empty()) {
     options_.notice(Cat("copying ", source.cluster, ':', target.manifest.number, " in ", draft.part_count,
-                        " parts", routes.compared.empty() ? "" : ", by comparing the checksums of rows"));
+                        " parts", crossing.compared.empty() ? "" : ", by comparing the checksums of rows"));
   }
-  return Transfer{target, copy.version, {{draft.id, draft.key}, *request.copy}};
+  return CopyJob{target, copy.version, {{draft.id, draft.key}, *request.copy}};
 }
 
-Result<Transfer> Mirror::Join(const WatchedModel& source, const WatchedModel& copy) {
+Result<CopyJob> Mirror::Join(const WatchedModel& source, const WatchedModel& copy) {
   const OpenCopy& copying = *copy.copying;
   const VersionSource& theirs = copying.terms.source;
   if (theirs.founding != source.founding && !options_.overwrites) {
@@ -177,7 +177,7 @@ Result<Transfer> Mirror::Join(const WatchedModel& source, const WatchedModel& co
       FindInSource(source, {.number = theirs.number, .identity = theirs.identity});
   if (target.status().code() == Code::kVersionUnavailable) GiveUp(copying.draft);
   SHEAF_TRY(target.status());
-  return Transfer{*std::move(target), copy.version, copying};
+  return CopyJob{*std::move(target), copy.version, copying};
 }
 
 void Mirror::GiveUp(const DraftRef& draft) { std::ignore = copy_->control().Cancel(draft); }
@@ -191,7 +191,7 @@ Result<PartCopier*> Mirror::CopierOf(size_t stream) {
 }
 
 // Each stream carries one part at a time, on a thread of its own. This thread claims the parts.
-Status Mirror::WriteParts(const Transfer& transfer) {
+Status Mirror::WriteParts(const CopyJob& job) {
   struct Stream {
     uint32_t part = 0;
     std::thread thread;
@@ -209,14 +209,14 @@ Status Mirror::WriteParts(const Transfer& transfer) {
     const BlockSignals blocked;
     stream->part = part;
     stream->thread = std::thread([&, copier, stream, part] {
-      Status outcome = UnlessShort(Code::kNoSpace, [&] { return copier->Copy(transfer, part); });
+      Status outcome = UnlessShort(Code::kNoSpace, [&] { return copier->Copy(job, part); });
       const std::lock_guard lock(mutex);
       stream->outcome = std::move(outcome);
       ended.notify_one();
     });
     return {};
   };
-  ClaimParts claims{.draft = transfer.copying.draft.id, .job = job_};
+  ClaimParts claims{.draft = job.copying.draft.id, .job = job_};
   const auto dispatch = [&]() -> Status {
     while (true) {
       claims.wanted = static_cast<uint32_t>(std::ranges::count_if(streams, is_idle));

@@ -57,10 +57,10 @@ class Mirror {
   PublisherOptions OptionsFor(const std::string& cluster);
   // Gives true if the copy needs nothing more for now. A refusal goes to `refusal_` too.
   Result<bool> Step();
-  Result<Transfer> Begin(const WatchedModel& source, const WatchedModel& copy);
-  Result<Transfer> Join(const WatchedModel& source, const WatchedModel& copy);
+  Result<CopyJob> Begin(const WatchedModel& source, const WatchedModel& copy);
+  Result<CopyJob> Join(const WatchedModel& source, const WatchedModel& copy);
   Result<WatchedVersion> FindInSource(const WatchedModel& source, const VersionId& id);
-  Status WriteParts(const Transfer& transfer);
+  Status WriteParts(const CopyJob& job);
   Result<PartCopier*> CopierOf(size_t stream);
   void GiveUp(const DraftRef& draft);
 

@@ -83,24 +83,24 @@ Result<std::map<std::string, uint64_t>> PartCopier::Count(const WatchedVersion& 
   return counts;
 }
 
-Status PartCopier::Copy(const Transfer& transfer, uint32_t part) {
-  const CopyTerms& terms = transfer.copying.terms;
-  SHEAF_TRY(source_.Use(transfer.target, terms.since));
-  SHEAF_ASSIGN(const DraftStatus draft, copy_.link->control().Get(transfer.copying.draft, part));
+Status PartCopier::Copy(const CopyJob& job, uint32_t part) {
+  const CopyTerms& terms = job.copying.terms;
+  SHEAF_TRY(source_.Use(job.target, terms.since));
+  SHEAF_ASSIGN(const DraftStatus draft, copy_.link->control().Get(job.copying.draft, part));
   SHEAF_ASSIGN(const std::unique_ptr<PartUpload> upload, PartUpload::Open(copy_.link, draft, part, pool_));
   for (const DraftTable& table : draft.tables) {
-    if (table.change != ChangeKind::kDrop && !transfer.target.manifest.FindTable(table.entry.name))
+    if (table.change != ChangeKind::kDrop && !job.target.manifest.FindTable(table.entry.name))
       return Error(Code::kCorrupt, "the draft writes a table ", table.entry.name, ", which the source lacks");
   }
-  const PartWork work = WorkOf(transfer.target.manifest, terms, draft, part);
-  SHEAF_TRY(Scan(transfer, draft, work.scans, *upload));
-  SHEAF_TRY(Compare(transfer, work.compared, *upload));
+  const PartWork work = WorkOf(job.target.manifest, terms, draft, part);
+  SHEAF_TRY(Scan(job, draft, work.scans, *upload));
+  SHEAF_TRY(Compare(job, work.compared, *upload));
   return upload->Finish();
 }
 
-Status PartCopier::Scan(const Transfer& transfer, const DraftStatus& draft,
-                        const std::vector<ScanTable>& scans, PartUpload& upload) {
-  const Manifest& manifest = transfer.target.manifest;
+Status PartCopier::Scan(const CopyJob& job, const DraftStatus& draft, const std::vector<ScanTable>& scans,
+                        PartUpload& upload) {
+  const Manifest& manifest = job.target.manifest;
   uint64_t rows = 0;
   for (const DraftTable& table : draft.tables)
     rows += table.change != ChangeKind::kDrop ? RowsOnAShard(manifest, table.entry.name) : 0;
@@ -116,27 +116,26 @@ Status PartCopier::Scan(const Transfer& transfer, const DraftStatus& draft,
   });
 }
 
-Status PartCopier::Compare(const Transfer& transfer, const std::vector<std::string>& tables,
-                           PartUpload& upload) {
+Status PartCopier::Compare(const CopyJob& job, const std::vector<std::string>& tables, PartUpload& upload) {
   if (tables.empty()) return {};
-  if (!transfer.served) return Error(Code::kConflict, "the copy has lost the version to compare with");
-  SHEAF_TRY(copy_.Use(*transfer.served));
+  if (!job.served) return Error(Code::kConflict, "the copy has lost the version to compare with");
+  SHEAF_TRY(copy_.Use(*job.served));
   const PublisherOptions& options = source_.link->options();
   SHEAF_ASSIGN(const auto client, Client::Connect({.cluster = options.cluster,
                                                    .path = LookupPath::kDirect,
                                                    .reports_traffic = false,
                                                    .interrupted = options.interrupted,
                                                    .model = options.model}));
-  const std::unique_ptr<Reader> snapshot = client->Snapshot(transfer.target.manifest.number);
+  const std::unique_ptr<Reader> snapshot = client->Snapshot(job.target.manifest.number);
   for (const std::string& name : tables) {
     const auto checksums_in = [&](Side& side) -> ChecksumScan {
       return [&](const auto& visit) {
         return side.scanner->Scan(name, TableScanner::Content::kChecksums, visit);
       };
     };
-    const TableEntry& table = EntryOf(transfer.target.manifest, name);
+    const TableEntry& table = EntryOf(job.target.manifest, name);
     const TableEntry* old = nullptr;
-    if (transfer.served->manifest.FindTable(name)) old = &EntryOf(transfer.served->manifest, name);
+    if (job.served->manifest.FindTable(name)) old = &EntryOf(job.served->manifest, name);
     SHEAF_ASSIGN(TableChanges changes, FindChanges(checksums_in(copy_), checksums_in(source_),
                                                    std::max(table.rows, old != nullptr ? old->rows : 0)));
     moved_.bytes += table.rows * sizeof(ServedRow);

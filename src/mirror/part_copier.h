@@ -14,7 +14,7 @@
 namespace sheaf {
 
 // What all the parts of one draft share.
-struct Transfer {
+struct CopyJob {
   WatchedVersion target;                 // the source's
   std::optional<WatchedVersion> served;  // the copy's
   OpenCopy copying;
@@ -43,7 +43,7 @@ class PartCopier {
   Result<std::map<std::string, uint64_t>> Count(const WatchedVersion& target, const VersionId& base,
                                                 const std::vector<std::string>& tables);
   // Writes the part, and finishes it.
-  Status Copy(const Transfer& transfer, uint32_t part);
+  Status Copy(const CopyJob& job, uint32_t part);
 
  private:
   // One cluster, and the version that is being read there.
@@ -60,9 +60,9 @@ class PartCopier {
 
   PartCopier(std::shared_ptr<SenderPool> pool, Moved& moved) : pool_(std::move(pool)), moved_(moved) {}
 
-  Status Scan(const Transfer& transfer, const DraftStatus& draft, const std::vector<ScanTable>& scans,
+  Status Scan(const CopyJob& job, const DraftStatus& draft, const std::vector<ScanTable>& scans,
               PartUpload& upload);
-  Status Compare(const Transfer& transfer, const std::vector<std::string>& tables, PartUpload& upload);
+  Status Compare(const CopyJob& job, const std::vector<std::string>& tables, PartUpload& upload);
   Status Write(PartUpload& upload, const std::string& table, std::span<const uint64_t> ids, ByteSpan rows);
   Status Delete(PartUpload& upload, const std::string& table, std::span<const uint64_t> ids);
 

@@ -15,7 +15,7 @@ constexpr size_t kMostTimes = 1000;
 
 }  // namespace
 
-Result<std::unique_ptr<SourceWatch>> SourceWatch::Start(const ClusterConfig& source) {
+Result<std::unique_ptr<SourceWatch>> SourceWatch::Start(const ClusterConfig& source, bool follows) {
   std::unique_ptr<SourceWatch> watch(new SourceWatch);
   const auto stops = [watch = watch.get()] {
     const std::lock_guard lock(watch->mutex_);
@@ -24,15 +24,15 @@ Result<std::unique_ptr<SourceWatch>> SourceWatch::Start(const ClusterConfig& sou
   SHEAF_ASSIGN(watch->control_,
                ControlClient::Connect(source, {.patience = kPatience, .interrupted = stops}));
   const BlockSignals blocked;
-  watch->thread_ = std::thread(&SourceWatch::Follow, watch.get());
+  watch->thread_ = std::thread(&SourceWatch::Follow, watch.get(), follows);
   return watch;
 }
 
-void SourceWatch::Follow() {
+void SourceWatch::Follow(bool follows) {
   std::unique_lock lock(mutex_);
   while (!stops_) {
     WatchModel request{.job = job_, .keeps = keeps_};
-    if (latest_ && !std::exchange(hurries_, false)) request.known = latest_->version->manifest.identity;
+    if (!std::exchange(hurries_, false) && follows && latest_) request.known = latest_->version->manifest.identity;
     // It may be taken before the next answer comes.
     if (latest_) request.keeps.insert(latest_->version->manifest.number);
     const Time asked_at = Now();
@@ -51,7 +51,11 @@ void SourceWatch::Follow() {
       if (current_until_.size() > kMostTimes) current_until_.erase(std::prev(current_until_.end(), 2));
     }
     changed_.notify_all();
-    if (!failure_.ok()) changed_.wait_for(lock, kRetryPause, [this] { return stops_; });
+    if (!failure_.ok()) {
+      changed_.wait_for(lock, kRetryPause, [this] { return stops_; });
+    } else if (!follows) {
+      changed_.wait_for(lock, kControlHold, [this] { return stops_ || hurries_; });
+    }
   }
 }
 
@@ -61,6 +65,7 @@ Result<std::shared_ptr<const WatchedModel>> SourceWatch::Take(uint64_t base, Tim
   if (base != 0) keeps_.insert(base);
   while (asked_at_ <= asked_after) {
     hurries_ = latest_ != nullptr;
+    changed_.notify_all();
     if (interrupted && interrupted()) return Error(Code::kCancelled, "interrupted");
     changed_.wait_for(lock, kInterruptPoll);
   }

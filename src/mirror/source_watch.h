@@ -17,7 +17,8 @@ namespace sheaf {
 // Any thread may call.
 class SourceWatch {
  public:
-  static Result<std::unique_ptr<SourceWatch>> Start(const ClusterConfig& source);
+  // Unless it `follows`, it asks only once a second, and so stops without waiting for a held call.
+  static Result<std::unique_ptr<SourceWatch>> Start(const ClusterConfig& source, bool follows);
   SourceWatch(const SourceWatch&) = delete;
   SourceWatch& operator=(const SourceWatch&) = delete;
   ~SourceWatch() { Stop(); }
@@ -42,7 +43,7 @@ class SourceWatch {
 
  private:
   SourceWatch() = default;
-  void Follow();
+  void Follow(bool follows);
   void Stop();
 
   const Uid job_ = Uid::New();
