@@ -11,7 +11,22 @@ __version__: str
 TableFields: TypeAlias = tuple[str, int, int, int, int, bool]
 # Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold, metadata, like.
 OptionFields: TypeAlias = tuple[
-    str, str, int | None, bool, bool, bool, bool, bool, dict[str, str], str, str, int, bool, int | None, bool, int
+    str,
+    str,
+    int | None,
+    bool,
+    bool,
+    bool,
+    bool,
+    bool,
+    dict[str, str],
+    str,
+    str,
+    int,
+    bool,
+    int | None,
+    bool,
+    int,
 ]
 # The cluster, the model, and the patience in milliseconds.
 Target: TypeAlias = tuple[str, str, float]

@@ -32,7 +32,8 @@ void SourceWatch::Follow(bool follows) {
   std::unique_lock lock(mutex_);
   while (!stops_) {
     WatchModel request{.job = job_, .keeps = keeps_};
-    if (!std::exchange(hurries_, false) && follows && latest_) request.known = latest_->version->manifest.identity;
+    if (!std::exchange(hurries_, false) && follows && latest_)
+      request.known = latest_->version->manifest.identity;
     // It may be taken before the next answer comes.
     if (latest_) request.keeps.insert(latest_->version->manifest.number);
     const Time asked_at = Now();

@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import pytest
 
@@ -22,11 +22,16 @@ def output_in_own_network(module: str, *arguments: object) -> bytes:
 
 
 @contextlib.contextmanager
-def cut(pids: set[int], others: set[int]) -> Iterator[None]:
+def obeying(lines: Iterable[str]) -> Iterator[None]:
     pipe = subprocess.PIPE
     with subprocess.Popen([FAULTS, "serve"], stdin=pipe, stdout=pipe, text=True) as faults:
         assert faults.stdout
-        for member, other in itertools.product(pids, others):
-            print(f"drop cut {member} {other}", file=faults.stdin, flush=True)
+        for line in lines:
+            print(line, file=faults.stdin, flush=True)
             assert faults.stdout.readline() == "ok\n"
         yield
+
+
+def cut(pids: set[int], others: set[int], both_ways: bool = False) -> contextlib.AbstractContextManager[None]:
+    pairs = [*itertools.product(pids, others), *itertools.product(others if both_ways else (), pids)]
+    return obeying(f"drop cut {sender} {receiver}" for sender, receiver in pairs)

@@ -67,7 +67,9 @@ def versions(cluster: Cluster) -> list[dict[str, Any]]:
 
 
 def current(cluster: Cluster) -> dict[str, Any]:
-    return max((each for each in versions(cluster) if not each["held"]), key=lambda v: v["version"], default={})
+    return max(
+        (each for each in versions(cluster) if not each["held"]), key=lambda v: v["version"], default={}
+    )
 
 
 def name_of(cluster: Cluster) -> str:
@@ -107,7 +109,9 @@ def test_the_copy_follows_every_kind_of_version(regions: Regions) -> None:
     assert current(copy)["version"] == before
 
     patch = new_rows(range(990, 1010), WIDE)
-    source.ask("publish", "--delta", "--meta", "step=2", source.folder({"user": patch}, {"user": [1, 2]})).json()
+    source.ask(
+        "publish", "--delta", "--meta", "step=2", source.folder({"user": patch}, {"user": [1, 2]})
+    ).json()
     assert regions.moves() == (20, 2)
     patched = {key: row for key, row in (tables["user"] | patch).items() if key not in (1, 2)}
     copy.assert_serves(current(copy)["version"], {"user": patched}, gone=[1, 2])
@@ -138,7 +142,9 @@ def test_the_copy_follows_every_kind_of_version(regions: Regions) -> None:
 
 def test_either_side_may_change_its_plan(regions: Regions) -> None:
     source, copy = regions.source, regions.copy
-    source.publish({"user": new_rows(range(1000), WIDE), "geo": new_rows(range(9), WIDE)}, "--lanes", 2, "--whole-lanes")
+    source.publish(
+        {"user": new_rows(range(1000), WIDE), "geo": new_rows(range(9), WIDE)}, "--lanes", 2, "--whole-lanes"
+    )
     assert regions.moves() == (1009, 0)
     copy.ask("rebalance", "--lanes", 3, "--whole-lanes").json()
     source.publish({"user": new_rows(range(5), WIDE)}, "--delta")
@@ -153,7 +159,9 @@ def test_after_its_base_has_retired_only_changed_rows_cross(regions: Regions) ->
     base = source.publish({"user": new_rows(range(5000), WIDE), "geo": new_rows(range(5000), WIDE)})
     regions.mirror().json()
     for start in (0, 10, 4995):
-        folder = source.folder({"user": new_rows(range(start, start + 10), WIDE)}, {"user": [100 + start // 10]})
+        folder = source.folder(
+            {"user": new_rows(range(start, start + 10), WIDE)}, {"user": [100 + start // 10]}
+        )
         source.ask("publish", "--delta", folder).json()
     assert eventually(lambda: base not in [each["version"] for each in versions(source)])
     assert regions.moves() == (30, 3)
@@ -181,7 +189,9 @@ def test_anothers_changes_are_overwritten_only_when_told(regions: Regions) -> No
     assert regions.moves("--overwrite") == (1, 1)
     copy.assert_serves(own + 1, tables, gone=[2000])
     # This writer's last delta was withdrawn.
-    assert_refused(copy.ask("publish", "--delta", copy.folder({"user": new_rows([4], WIDE)})), "conflict", "--base")
+    assert_refused(
+        copy.ask("publish", "--delta", copy.folder({"user": new_rows([4], WIDE)})), "conflict", "--base"
+    )
 
 
 def test_failing_over_and_back_needs_no_overwrite_if_nothing_is_lost(regions: Regions) -> None:
@@ -235,9 +245,8 @@ def test_a_floor_in_the_sources_terms_refuses_older_content(regions: Regions) ->
         with pytest.raises(sheaf.VersionUnavailableError):
             far.describe()
         regions.mirror().json()
-        answers = []
-        assert eventually(lambda: answers.append(read(far)) or answers[-1])
-        assert answers[-1] == row[1]
+        assert eventually(lambda: read(far))
+        assert read(far) == row[1]
 
         # It holds after the copy has taken over.
         own = copy.publish({"user": new_rows([1])}, "--delta")
@@ -254,7 +263,8 @@ def test_several_mirrors_share_a_large_version_and_outlive_one_of_theirs(regions
     source.signal(signal.SIGSTOP, *nodes)
     try:
         with regions.begin() as doomed:
-            assert doomed.stderr and "in 5 parts" in doomed.stderr.readline()
+            assert doomed.stderr
+            assert "in 5 parts" in doomed.stderr.readline()
             doomed.kill()
         others = [regions.begin("--streams", 1) for _ in range(3)]
     finally:
