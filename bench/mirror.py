@@ -45,9 +45,7 @@ def capped(source: Cluster, bytes_per_s: int) -> Iterator[None]:
     tc(f"qdisc add dev lo parent 1:2 bfifo limit {bytes_per_s * 7 // 100}")
     for node in source.processes().values():
         if node["role"] == "shard":
-            tc(
-                f"filter add dev lo parent 1: protocol ip u32 match ip sport {port_of(node)} 0xffff flowid 1:2"
-            )
+            tc(f"filter add dev lo parent 1: u32 match ip sport {port_of(node)} 0xffff flowid 1:2")
     try:
         yield
     finally:

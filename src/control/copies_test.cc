@@ -112,7 +112,7 @@ TEST_F(Copies, ALeaderWithoutProofNamesNoVersion) {
   for (const char* name : {"s0r0", "s0r1"}) nodes[name].running = false;
   Elect();
   EXPECT_EQ(Call<WatchedModel>(kWatchModel, WatchModel()).status().code(), Code::kNotLeader);
-  for (const char* name : {"s0r0", "s0r1"}) nodes[name].running = true;
+  for (const char* name : {"s0r0", "s0r1"}) Restart(name);
   EXPECT_TRUE(Call<WatchedModel>(kWatchModel, WatchModel())->version);
   EXPECT_EQ(CallOnce(kWatchModel, WatchModel(), {{"ctr"}}).status().code(), Code::kPermissionDenied);
 }
