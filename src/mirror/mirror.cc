@@ -233,7 +233,8 @@ Status Mirror::WriteParts(const CopyJob& job) {
         if (!stream.outcome) continue;
         stream.thread.join();
         claims.writing.erase(stream.part);
-        SHEAF_TRY(*std::exchange(stream.outcome, std::nullopt));
+        SHEAF_TRY(*stream.outcome);
+        stream.outcome.reset();
       }
       SHEAF_TRY(copy_->CheckInterrupt());
     }
