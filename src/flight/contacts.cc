@@ -240,7 +240,8 @@ void Contacts::LearnOfLoad(Contact& contact, const Attempt& attempt, const Shard
   if (contact.kind == PeerKind::kRouter && attempt.time != 0ns) JudgeRouters(attempt, header, now);
 }
 
-// Two slow replies make a detour, if the second was asked for after the first came. A pause gives only one.
+// A slow reply counts only if it was asked for after the last came, so a pause gives one. Just after a
+// detour, two are enough for the next.
 void Contacts::JudgeRouters(const Attempt& attempt, const ShardReplyHeader& header, Time now) {
   if (attempt.sent < detour_until_ || (router_slow_at_ != kNever && attempt.sent < router_slow_at_)) return;
   const Duration own_delay = (header.flags & ShardReplyHeader::kLate) != 0
@@ -248,7 +249,10 @@ void Contacts::JudgeRouters(const Attempt& attempt, const ShardReplyHeader& head
                                  : now - attempt.sent - (header.router.called_us * 1us);
   if (own_delay * tuning::kTimePerRouter <= attempt.time && header.crowded == 0) {
     router_slow_at_ = kNever;
-  } else if (std::exchange(router_slow_at_, now) != kNever) {
+  } else if (std::exchange(router_slow_at_, now) == kNever) {
+    const double patience = now < detour_until_ + tuning::kShortestDetour ? 0 : 1 + (2 * random_.Fraction());
+    leave_at_ = now + std::chrono::duration_cast<Duration>(tuning::kSoonestDetour * patience);
+  } else if (now >= leave_at_) {
     if (now > detour_until_ + tuning::kLongestDetour) detour_ = {};
     detour_ = std::clamp(4 * detour_, tuning::kShortestDetour, tuning::kLongestDetour);
     pacing_.Hear(kAnyShard, {}, now);

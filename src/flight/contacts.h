@@ -147,6 +147,7 @@ class Contacts {
   int replies_on_trial_ = 0;
   uint64_t attempts_made_ = 0;
   Time router_slow_at_ = kNever;  // unless one has been prompt since
+  Time leave_at_;                 // if none is by then
   Duration detour_{};
   Time detour_until_;
   std::vector<Contact> contacts_;  // by PeerId

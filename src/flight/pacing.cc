@@ -24,7 +24,16 @@ void Pacing::Keep(uint32_t shard, const Advice& advice, Time now) {
   if (DecodeShare(advice.share) < 1) shares_.push_back({shard, advice, now});
 }
 
+// A reader that seldom asks cannot tell, and takes the servers' word. So a long gap counts as lost.
+void Pacing::Tally(bool is_lost, Time now) {
+  const Duration since = std::max<Duration>(now - std::exchange(tallied_at_, now), 0ns);
+  const Duration served = is_lost ? 0ns : std::min(since, tuning::kLongestStep);
+  credit_ = std::clamp(credit_ + served - since + (since / tuning::kLookupsPerLoss), -tuning::kMostDebt,
+                       tuning::kMostCredit);
+}
+
 double Pacing::ShareFor(Duration time, Time now) const {
+  if (credit_ > 0ns) return 1;
   double least = 1;
   for (const Share& share : shares_) {
     if (Heeds(share) && time <= share.advice.share_up_to_ms * 1ms) least = std::min(least, share.At(now));
@@ -54,11 +63,13 @@ bool Pacing::HasWindow(Time now) const {
 bool Pacing::Admits(Duration time, Time now) {
   if (const double share = ShareFor(time, now); share < 1 && random_.Fraction() >= share) {
     for (Share& each : shares_) ++each.refusals;
+    Tally(/*is_lost=*/true, now);
     return false;
   }
   if (!HasWindow(now) || time > tuning::kAmpleTime * slow_for_) return true;
   if (static_cast<double>(in_flight_) >= window_ || now < next_send_) {
     refused_at_ = now;
+    Tally(/*is_lost=*/true, now);
     return false;
   }
   if (window_ < 1)
@@ -71,6 +82,7 @@ bool Pacing::Admits(Duration time, Time now) {
 void Pacing::OnAnswered(Time sent, Duration time, Time now) {
   const Duration latency = now - sent;
   if (latency >= time) return OnMissed(sent, time, now, /*was_queued=*/false);
+  Tally(/*is_lost=*/false, now);
   const bool has_window = HasWindow(now);
   const bool are_others_late = has_window || (run_ && now - landed_at_ < tuning::kLongestStep);
   if (are_others_late && time > tuning::kAmpleTime * slow_for_ && 2 * latency < time) return;
@@ -101,6 +113,7 @@ void Pacing::OnAnswered(Time sent, Duration time, Time now) {
 // less may have another cause, and then each lookup that is held back is one more that is lost.
 void Pacing::OnMissed(Time sent, Duration time, Time now, bool was_queued) {
   if (sent < moved_at_) return;
+  Tally(/*is_lost=*/true, now);
   const Duration latency = now - sent;
   const Duration since = std::min(now - std::exchange(landed_at_, now), tuning::kLongestStep);
   const bool is_clear = was_queued || 2 * latency > 3 * time;

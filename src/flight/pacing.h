@@ -23,7 +23,7 @@ struct ShardSpan {
 // refuse lookups themselves, by two rules that do nothing in a cluster with room:
 //
 // 1. Servers know their queues, and a quiet reader does not. It sends the least share that any shard asks
-// for.
+//    for, but only while it has lookups to save: a queue does not show that any is late.
 // 2. No server sees a full link. So a reader whose replies all come too late bounds its lookups in flight.
 //    That window may fall below one, which leaves a gap after each. It keeps about half of the flights
 //    prompt, and ends if it cannot, or need not.
@@ -88,6 +88,7 @@ class Pacing {
   };
 
   bool Heeds(const Share& share) const { return share.shard == kAnyShard || heeded_.Has(share.shard); }
+  void Tally(bool is_lost, Time now);
   void Keep(uint32_t shard, const Advice& advice, Time now);
   void Open(Duration latency, Duration time, Time now);
   Time EndOfTerm(Time now) const;
@@ -95,6 +96,8 @@ class Pacing {
 
   std::vector<Share> shares_;  // those below one
   ShardSpan heeded_;
+  Duration credit_{};  // for so long, it may still lose all its lookups before it heeds shares
+  Time tallied_at_;
 
   size_t in_flight_ = 0;
   std::optional<Duration> typical_;  // latency, with no queue

@@ -48,6 +48,20 @@ TEST_F(PacingTest, SendsTheLeastShareThatAShardLastAskedFor) {
   EXPECT_EQ(Admitted(), 1000);
 }
 
+TEST_F(PacingTest, NoShareIsHeededWhileThereAreFewLookupsToSave) {
+  const auto run = [&](int flights, int flights_per_miss) {
+    for (int flight = 1; flight <= flights; ++flight) {
+      Answer(flight % flights_per_miss == 0 ? kTime : kTime - 1ms);
+      pacing_.Hear(0, AdviceOf(0.5), now_);
+    }
+    return pacing_.ShareFor(kTime, now_);
+  };
+  EXPECT_EQ(run(1000, 20), 1);
+  EXPECT_EQ(run(10, 1), 1);  // a burst
+  EXPECT_LT(run(100, 3), 1);
+  EXPECT_EQ(run(100, 1000), 1);
+}
+
 TEST_F(PacingTest, AShareThatIsNotHeardAgainWearsOff) {
   pacing_.Hear(0, AdviceOf(0.25), now_);
   Admitted();

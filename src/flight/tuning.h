@@ -25,8 +25,11 @@ inline constexpr size_t kMostAbandoned = 256;
 inline constexpr Duration kMeanTimeSpread = 5s;
 // Meanwhile one with so long a queue gets half as many calls. Any less, and old news would steer them all.
 inline constexpr Duration kQueueThatHalves = 10ms;
-// Routers that themselves take one part in so many of a call's time are passed by, for ever longer.
-inline constexpr int kTimePerRouter = 3;
+// Routers that themselves take one part in so many of a call's time are passed by, for ever longer. They
+// must first have done so without a break for one to three times the next, so that readers leave a few at a
+// time.
+inline constexpr int kTimePerRouter = 2;
+inline constexpr Duration kSoonestDetour = 300ms;
 inline constexpr Duration kShortestDetour = 2s;
 inline constexpr Duration kLongestDetour = 30s;
 
@@ -103,6 +106,10 @@ inline constexpr size_t kFullFlightBytes = size_t{4} << 20;
 
 // Pacing
 
+// A reader heeds shares once it has lost so much time's lookups, beyond one in so many.
+inline constexpr Duration kMostCredit = 150ms;
+inline constexpr Duration kMostDebt = 50ms;
+inline constexpr int kLookupsPerLoss = 10;
 inline constexpr double kLeastShare = 0.03;
 // A share that is not heard again doubles in so long, and so many refusals.
 inline constexpr Duration kShareDoublesIn = 500ms;

@@ -18,8 +18,6 @@ class Governor {
   // For each call that a lookup waits for, late ones too. `waited` is since it reached this machine.
   const Advice& OnCall(Time now, Duration waited, const ShardCallHeader& call);
   const Advice& advice() const { return advice_; }
-  // For longer than one pause explains. Callers should then try other replicas, before any holds back.
-  bool has_standing_queue() const { return standing_windows_ > 2; }
 
  private:
   // A count over a time, in which the past fades.

@@ -32,8 +32,7 @@ void Serve(const Call& call) {
   const Time now = Now();
   const Duration waited = now - responder.arrived();
   if (header.id_count > 0 && header.is_a_read()) governor.OnCall(now, waited, header);
-  const ThreadLoad load{.crowded = meter.IsCrowded(now, ThreadCpuTime) || governor.has_standing_queue(),
-                        .advice = governor.advice()};
+  const ThreadLoad load{.crowded = meter.IsCrowded(now, ThreadCpuTime), .advice = governor.advice()};
   Result<Bytes> reply =
       call.reads->Answer(call.payload, waited, load, responder.models(), responder.connection_id());
   if (reply.status().code() == Code::kDeadlineExceeded && header.share_sent != 0)

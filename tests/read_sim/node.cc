@@ -76,8 +76,7 @@ void Node::Serve(Loop& loop, const Call& waiting) {
   const Time began = loop.machine->now();
   if (!refusal.ok()) return respond(refusal, 0);
   const Duration waited = began - arrived;
-  const bool crowded =
-      loop.meter.IsCrowded(began, [&] { return loop.worked; }) || loop.governor.has_standing_queue();
+  const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.worked; });
   if (asked.id_count > 0) loop.governor.OnCall(began, waited, asked);
   loop.machine->Spend(std::chrono::duration_cast<Duration>(call_work_ * slowness *
                                                            (asked.IsLateAfter(waited) ? kLateCallsCost : 1)));
