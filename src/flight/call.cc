@@ -121,6 +121,13 @@ bool Call::PayForHedge(Time now) {
          flight_.context().hedging.Spend(wait_.kind, wait_.bytes, flight_.deadline() - now, now);
 }
 
+// Not if it has just said that its own queue would take much of the time that is left.
+bool Call::CouldAnswer(PeerId peer, Time now) const {
+  if (peer == kSelf) return true;
+  const Contacts::Contact& contact = flight_.context().contacts[peer];
+  return now - contact.heard_at >= tuning::kLongestStep || 2 * contact.queue < flight_.deadline() - now;
+}
+
 // While a router is awaited, the nodes' replies lie unread. So the thread wakes as soon as they could matter.
 Time Call::HedgeAt(Time now) const {
   const FlightContext& context = flight_.context();
@@ -150,7 +157,7 @@ void Call::Hedge(Time now) {
     if (now - std::max(sent, contact.heard_at) >= tuning::kSilence / 2) context.contacts.Probe(peer, now);
   }
   const Pick next = Choose(now);
-  if (next.slot && (are_all_broken || PayForHedge(now))) {
+  if (next.slot && (are_all_broken || (CouldAnswer(choices_[*next.slot], now) && PayForHedge(now)))) {
     context.counters.hedges.Add();
     return SendTo(*next.slot, now);
   }

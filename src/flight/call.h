@@ -87,6 +87,7 @@ class Call final : public Asker {
   void Hedge(Time now);
   void SendTo(uint32_t slot, Time now);
   bool PayForHedge(Time now);
+  bool CouldAnswer(PeerId peer, Time now) const;
   Time HedgeAt(Time now) const;
   void OnRefused(uint32_t slot, const Status& why, Time now);
   void KeepPart(const ShardReplyHeader& header, Bytes reply);
