@@ -100,10 +100,14 @@ A lower class with a rescue for starved steps might have both, and was not built
 Nor was one connection to each router. A client still has one for calls to each of three, one for views and one for hot lists. A hot list can have megabytes, which would hold up replies behind it,
 and views and lists choose their routers by different rules. Sharing those two would save one handshake of about 38.
 
-## A connecting client keeps its priority
+## A client keeps its priority
 
 With 6 to 10 runnable threads on each core, the outside checker saw new clients' lookups fail or wait for seconds, where 0.2.0's did not. Their handshakes had starved, and the errors blamed the nodes.
-Until `Connect` returns, a client has no lookups to protect, so its handshakes now run on its own loops. That needs no constant and no second thread. Later dials still wait at nice 10.
+The first cure ran them on the client's own loops until `Connect` returned. [That only eased it](outside-check-of-0.3.0.md#what-failed), since most dials follow the first lookups.
+
+Keeping that up until the first answer would have moved the edge again: a lookup can need a new link at any age, and then waits for a thread that is meant to yield to it.
+So **a client's thread for handshakes now has the client's own priority,** and the special case is gone. It still keeps OpenSSL off the loops. The only dials for which no lookup waits are those of spare links, which the pace above already holds to a small share.
+Routers and nodes keep nice 10, since there a crowd of strangers competes with lookups. The tables above were taken with clients at nice 10, and were not repeated: arrivals that share cores with running rankers may now cost those more.
 
 ## Wrong guesses
 

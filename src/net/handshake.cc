@@ -29,23 +29,9 @@ std::shared_ptr<HandshakeThread> HandshakeThread::OfProcess(Role role) {
   const std::lock_guard lock(shared.mutex);
   std::shared_ptr<HandshakeThread> thread = shared.thread.lock();
   if (thread && !thread->guard_.forked()) return thread;
-  thread.reset(new HandshakeThread(role == Role::kController ? 0 : kNiceness));
+  thread.reset(new HandshakeThread(role == Role::kRouter || role == Role::kShard ? kNiceness : 0));
   shared.thread = thread;
   return thread;
-}
-
-HandshakeThread::Bypass::Bypass(const Security& security) : security_(security), keys_(security.keys()) {
-  if (!keys_) return;
-  const HoldForks hold;
-  const std::lock_guard lock(security_.handshakes().mutex_);
-  security_.handshakes().bypassing_.insert(keys_.get());
-}
-
-HandshakeThread::Bypass::~Bypass() {
-  if (!keys_) return;
-  const HoldForks hold;
-  const std::lock_guard lock(security_.handshakes().mutex_);
-  security_.handshakes().bypassing_.erase(keys_.get());
 }
 
 HandshakeThread::~HandshakeThread() {
@@ -111,18 +97,16 @@ Result<std::shared_ptr<Handshake>> HandshakeThread::Begin(EventLoop& loop, std::
   if (way_back.expired()) {
     SHEAF_ASSIGN(way_back, Mailbox::Open(loop));
   }
-  const bool bypasses = bypassing_.contains(keys.get());
-  return std::shared_ptr<Handshake>(new Handshake(*this, way_back, std::move(keys), side, bypasses));
+  return std::shared_ptr<Handshake>(new Handshake(*this, way_back, std::move(keys), side));
 }
 
 Handshake::Handshake(HandshakeThread& thread, std::weak_ptr<Mailbox> way_back,
-                     std::shared_ptr<const Keys> keys, HandshakeSide side, bool bypasses)
+                     std::shared_ptr<const Keys> keys, HandshakeSide side)
     : thread_(thread),
-      way_out_(bypasses ? way_back : thread.inbox_),
+      way_out_(thread.inbox_),
       way_back_(std::move(way_back)),
       keys_(std::move(keys)),
-      side_(side),
-      bypasses_(bypasses) {}
+      side_(side) {}
 
 Handshake::~Handshake() = default;
 
@@ -149,8 +133,7 @@ void Handshake::SendOut() {
 }
 
 void Handshake::OnDelivered(std::shared_ptr<Letter> self) {
-  if (std::exchange(is_outbound_, false))
-    return bypasses_ ? RunStep() : thread_.Enqueue(std::static_pointer_cast<Handshake>(self));
+  if (std::exchange(is_outbound_, false)) return thread_.Enqueue(std::static_pointer_cast<Handshake>(self));
   if (is_abandoned_) return Abandon();
   ++steps_;
   std::exchange(done_, nullptr)(std::exchange(step_, {}));

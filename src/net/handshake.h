@@ -1,4 +1,4 @@
-// TLS handshakes, on a thread that yields to lookups.
+// TLS handshakes, on a thread of their own. A server's yields to lookups.
 #pragma once
 
 #include <atomic>
@@ -7,7 +7,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 
 #include "base/fork_gate.h"
 #include "net/mailbox.h"
@@ -22,29 +21,15 @@ enum class HandshakeSide : uint8_t { kClient, kServer, kGrpcServer };
 
 // A process has one, whose thread starts with the first handshake and ends with the last Security.
 //
-// The thread has a small but sure share of a busy processor. It may wait for that at any instruction, so it
-// takes no lock that a connection's loop does, touches no socket, and frees what OpenSSL has allocated.
+// In a server it has a small but sure share of a busy processor. It may wait for that at any instruction, so
+// it takes no lock that a connection's loop does, touches no socket, and frees what OpenSSL has allocated.
 //
 // Steps of dialled handshakes, and of those that have begun, go first and in order. After each lot of them,
 // one new caller is greeted, the newest: in a long queue, the oldest are about to give up.
 class HandshakeThread {
  public:
-  // While one lives, handshakes that begin with this identity's present keys run on their own loops. It is
-  // for a client that has no lookups to protect yet, whose host may leave the thread almost no time.
-  class Bypass {
-   public:
-    explicit Bypass(const Security& security);
-    Bypass(const Bypass&) = delete;
-    Bypass& operator=(const Bypass&) = delete;
-    ~Bypass();
-
-   private:
-    const Security security_;
-    const std::shared_ptr<const Keys> keys_;
-  };
-
-  // The first role settles the priority. A controller makes no lookups, and must greet nodes before they seem
-  // dead, so it keeps its own.
+  // The first role settles the priority. A client keeps its own, since its lookups wait for its dials. So
+  // does a controller, which makes no lookups, and must greet nodes before they seem dead.
   static std::shared_ptr<HandshakeThread> OfProcess(Role role);
   HandshakeThread(const HandshakeThread&) = delete;
   HandshakeThread& operator=(const HandshakeThread&) = delete;
@@ -77,7 +62,6 @@ class HandshakeThread {
 
   std::mutex mutex_;  // which the thread never takes
   std::map<const EventLoop*, std::weak_ptr<Mailbox>> ways_back_;
-  std::set<const Keys*> bypassing_;
   std::shared_ptr<Mailbox> inbox_;
   std::unique_ptr<EventLoop> loop_;
 };
@@ -113,7 +97,7 @@ class Handshake final : public Mailbox::Letter, public std::enable_shared_from_t
   friend class HandshakeThread;
 
   Handshake(HandshakeThread& thread, std::weak_ptr<Mailbox> way_back, std::shared_ptr<const Keys> keys,
-            HandshakeSide side, bool bypasses);
+            HandshakeSide side);
 
   void OnDelivered(std::shared_ptr<Letter> self) override;
   void SendOut();
@@ -126,7 +110,6 @@ class Handshake final : public Mailbox::Letter, public std::enable_shared_from_t
   const std::weak_ptr<Mailbox> way_back_;
   const std::shared_ptr<const Keys> keys_;
   const HandshakeSide side_;
-  const bool bypasses_;  // Its loop then stands in for the thread.
   std::atomic<bool> is_abandoned_ = false;
   Done done_;         // the loop's own
   size_t steps_ = 0;  // that have come back

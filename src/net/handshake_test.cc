@@ -96,7 +96,7 @@ class HandshakeTest : public testing::Test {
   EventLoop loop_{"test"};
 };
 
-TEST_F(HandshakeTest, OneThreadOfLowPriorityWorksForAllServersAndClients) {
+TEST_F(HandshakeTest, InAServerOneThreadOfLowPriorityWorksForAllWhoDialOrAccept) {
   std::mutex mutex;
   std::set<std::tuple<std::thread::id, int>> workers;
   std::function<void()> note = [&] {
@@ -105,7 +105,8 @@ TEST_F(HandshakeTest, OneThreadOfLowPriorityWorksForAllServersAndClients) {
     EXPECT_NE(sched_getscheduler(0), SCHED_IDLE);  // which starves
     workers.emplace(std::this_thread::get_id(), SchedulingRank());
   };
-  const std::array all = {As("node"), As("reader"), As("publisher")};
+  const std::array all = {*Security::LoadForServer(FilesOf("node"), Role::kShard, "one"), As("reader"),
+                          As("publisher")};
   for (const Security& security : all) Watch(security, note);
   const std::unique_ptr<Server> server = Serve(all[0]);
   BlockingRpc reader(all[1]);
@@ -116,23 +117,15 @@ TEST_F(HandshakeTest, OneThreadOfLowPriorityWorksForAllServersAndClients) {
   EXPECT_THAT(workers, ElementsAre(testing::FieldsAre(testing::_, std::max(10, SchedulingRank()))));
 }
 
-TEST_F(HandshakeTest, AClientThatIsConnectingKeepsItsOwnPriority) {
+TEST_F(HandshakeTest, AClientsKeepsItsPriority) {
   std::atomic<int> rank = INT_MAX;
   std::function<void()> note = [&] { rank = SchedulingRank(); };
   const Security reader = As("reader");
   Watch(reader, note);
   const std::unique_ptr<Server> server = Serve(As("node"));
-  const auto dial = [&] {
-    BlockingRpc rpc(reader);
-    EXPECT_EQ(Echo(rpc, server->address()), "ok");
-  };
-  {
-    const HandshakeThread::Bypass connecting(reader);
-    dial();
-    EXPECT_EQ(rank, SchedulingRank());
-  }
-  dial();
-  EXPECT_EQ(rank, std::max(10, SchedulingRank()));
+  BlockingRpc rpc(reader);
+  EXPECT_EQ(Echo(rpc, server->address()), "ok");
+  EXPECT_EQ(rank, std::max(0, SchedulingRank()));
 }
 
 TEST_F(HandshakeTest, AControllersKeepsItsPriority) {
