@@ -38,7 +38,23 @@ A tape belongs to the region's thread, so a region that handed its lookup to ano
 | **Compare all other threads' lookups, and fail** | Also. If a thread in no region makes one request during both runs, and the answers differ, the backward pass fails. Each thread still gets a fresh answer. |
 
 The comparison would fail a sound training job that has a health check. So a request that a thread has also made while no region ran counts as its own.
-That leaves one way to a wrong gradient: a worker behind a queue of one's own, which has looked up exactly the same batch outside any region.
+That left one way to a wrong gradient: a worker that had looked up exactly the same batch outside any region, as in a warm-up.
+
+## A worker or a health check
+
+The two make the very same calls, and a region can wait for either. They differ only in whether the rows reach the gradient, so that is now what is judged.
+
+| Option | Verdict |
+|---|---|
+| Fail both | Not built. A job with a health check would fail at many cut-overs. |
+| Mark the answer's tensors, and see whether the region reads them | Not built. A worker may return tensors of its own. |
+| Compare the region's results | Not built. With a weight of 0, as an adapter starts with, the results are equal and the gradients are not. |
+| **Compare the tensors that the region saves** | Chosen. The backward pass keeps the first run's graph, and takes nothing else from a later run, so this is exact. |
+
+Hashing every saved tensor would be dear, and loaders look up beside regions all the time. So a region hashes only what it saves after some thread has *repeated* a request during its first run. A request that is new to its thread fails as before, if both runs see it and the answers differ.
+The verdict goes by the first run. Judged in the later one, a request that the worker had repeated in between would have passed with nothing hashed.
+
+A reentrant checkpoint saves nothing in its first run. So it fails for a health check too, and says to pass `use_reentrant=False`. So does a region whose kernels round differently each time, but only if a health check ran during both passes, across a cut-over.
 
 ## Evidence
 

@@ -7,6 +7,7 @@ import collections
 import contextlib
 import ctypes
 import functools
+import hashlib
 import itertools
 import threading
 import weakref
@@ -17,9 +18,11 @@ from typing import Any
 import torch
 from torch._functorch import partitioners
 from torch.utils import checkpoint
+from torch.utils._python_dispatch import _disable_current_modes
 
 from sheaf._torch_library import LOOKUPS, call, library
-from sheaf.errors import SheafError
+
+_AGREE, _DIFFER_MAYBE_HARMLESSLY, _DIFFER = range(3)  # As Repeats, in pytorch/tape.h.
 
 
 def keep_answers_for_backward_passes() -> None:
@@ -33,7 +36,9 @@ def keep_answers_for_backward_passes() -> None:
 class _Tape:
     """What the first run of a region was answered. The operator gives later runs the same."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_unharmed: Callable[[], bool] = lambda: False) -> None:
+        """`is_unharmed` says whether a later run made no use of the other rows that some thread has got."""
+        self._is_unharmed = is_unharmed
         self._handle = ctypes.c_void_p()
         call("sheaf_torch_tape_new", ctypes.byref(self._handle))
         freeing = weakref.finalize(self, library.sheaf_torch_tape_free, self._handle)
@@ -51,10 +56,16 @@ class _Tape:
     def end_run(self) -> None:
         if own := [run for run in _of_thread.runs if run.tape is self]:
             _of_thread.runs.remove(own[-1])
-        try:
-            call("sheaf_torch_end_run", self._handle)
-        except SheafError as error:
-            raise RuntimeError(f"sheaf: {error}") from None
+        call("sheaf_torch_end_run", self._handle, ctypes.byref(repeats := ctypes.c_int()))
+        if repeats.value == _DIFFER or (repeats.value != _AGREE and not self._is_unharmed()):
+            raise RuntimeError(
+                "sheaf: another thread looked up for a checkpointed region, and got other rows for the "
+                "backward pass: hand it over through a ThreadPoolExecutor, or look up on the region's thread "
+                "or outside the region. If that thread works for itself, pass use_reentrant=False"
+            )
+
+    def has_seen_habit(self) -> bool:
+        return bool(library.sheaf_torch_has_seen_habit(self._handle))
 
 
 class _Run:
@@ -66,11 +77,14 @@ class _Run:
     def tape_for_job(self, kind: object) -> _Tape:
         """If the first run had no such job, an empty one, which fails any lookup."""
         tapes = self.tape.jobs[kind]
+        if not self.is_first:
+            self._jobs_repeated[kind] += 1
+            if self._jobs_repeated[kind] <= len(tapes):
+                return tapes[self._jobs_repeated[kind] - 1]
+        tape = _Tape(is_unharmed=lambda: True)  # The region itself judges that.
         if self.is_first:
-            tapes.append(_Tape())
-            return tapes[-1]
-        self._jobs_repeated[kind] += 1
-        return tapes[self._jobs_repeated[kind] - 1] if self._jobs_repeated[kind] <= len(tapes) else _Tape()
+            tapes.append(tape)
+        return tape
 
 
 class _OfThread(threading.local):
@@ -117,8 +131,17 @@ def _tape_checkpoints() -> None:
     class TapingHook(checkpoint._checkpoint_hook):  # type: ignore[misc]
         def __init__(self, frame: Any, *others: Any, **named: Any) -> None:
             super().__init__(frame, *others, **named)
-            self._tape = _Tape()
-            frame.recompute_fn = _taped(frame.recompute_fn, self._tape)
+            digests: dict[int, object] = {}
+            tape = self._tape = _Tape(functools.partial(_were_saved_alike, weakref.ref(frame), digests))
+            frame.recompute_fn = _taped(frame.recompute_fn, tape)
+            pack = self.pack_hook  # type: ignore[has-type]
+
+            def pack_watched(saved: torch.Tensor) -> Any:
+                if tape.has_seen_habit():
+                    digests[len(frame.weak_holders)] = _digest(saved)
+                return pack(saved)
+
+            self.pack_hook = pack_watched
 
         def __enter__(self) -> None:
             super().__enter__()
@@ -129,6 +152,28 @@ def _tape_checkpoints() -> None:
             super().__exit__(*failure)
 
     checkpoint._checkpoint_hook = TapingHook
+
+
+def _were_saved_alike(frame_ref: Callable[[], Any], digests: dict[int, object]) -> bool:
+    """The backward pass keeps the first run's graph, and takes only these tensors from a later one."""
+    frame = frame_ref()
+    holders = ((frame.weak_holders[position](), digest) for position, digest in digests.items())
+    return all(
+        _digest(frame.recomputed[task][handle]) == digest
+        for holder, digest in holders
+        for task, handle in (holder.handles.items() if holder else ())
+        if handle
+    )
+
+
+def _digest(tensor: torch.Tensor) -> object:
+    """That of a tensor whose bytes cannot be read equals no other."""
+    with contextlib.suppress(RuntimeError, TypeError), _disable_current_modes():
+        flat = tensor.detach().to_dense().resolve_conj().resolve_neg().cpu().flatten()
+        return hashlib.sha256(
+            flat.clone(memory_format=torch.contiguous_format).view(torch.uint8).numpy()
+        ).digest()
+    return object()
 
 
 def _tape_reentrant_checkpoints() -> None:

@@ -98,9 +98,11 @@ sheaf_code sheaf_torch_begin_run(const TapeHandle* tape, int is_first, sheaf_err
   return Report(error, [&] { BeginRun(*tape, is_first != 0); });
 }
 
-sheaf_code sheaf_torch_end_run(const TapeHandle* tape, sheaf_error* error) {
-  return Report(error, [&] { EndRun(**tape); });
+sheaf_code sheaf_torch_end_run(const TapeHandle* tape, int* repeats, sheaf_error* error) {
+  return Report(error, [&] { *repeats = static_cast<int>(EndRun(**tape)); });
 }
+
+int sheaf_torch_has_seen_habit(const TapeHandle* tape) { return (*tape)->has_seen_habit ? 1 : 0; }
 }
 // NOLINTEND(readability-identifier-naming)
 

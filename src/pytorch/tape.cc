@@ -17,13 +17,13 @@ namespace torch::autograd {
 namespace sheaf::pytorch {
 namespace {
 
-constexpr size_t kMostOwnRequests = 4096;
+constexpr size_t kMostPastRequests = 4096;
 
 struct Run {
   std::shared_ptr<Tape> tape;
   bool is_first = false;
   size_t replayed = 0;
-  bool is_spoilt = false;  // guarded by the mutex of all open runs
+  Repeats repeats = Repeats::kAgree;  // guarded by the mutex of all open runs
 };
 using Runs = std::vector<std::shared_ptr<Run>>;  // a thread's, the innermost last
 
@@ -43,30 +43,32 @@ OpenRuns& open_runs = *new OpenRuns;
                      open_runs.mutex.unlock();
                    });
 
-// Requests that a thread has made while no region ran. So it makes them for itself, as a health check does.
-struct OwnRequests {
+struct PastRequests {
   std::set<uint64_t> all;
 };
 
 // Nothing shows for whom a thread works, so its lookups cannot be replayed. They can only be compared.
 void NoteStray(uint64_t request, const Fetched& answer) {
-  std::set<uint64_t>& own = PerThread<OwnRequests>().all;
-  if (own.contains(request)) return;
+  std::set<uint64_t>& past = PerThread<PastRequests>().all;
+  const bool is_habit = past.contains(request);
+  if (!is_habit && past.size() >= kMostPastRequests) past.clear();
+  past.insert(request);
   const uint64_t fingerprint = FingerprintOf(answer);
   const std::lock_guard lock(open_runs.mutex);
-  std::erase_if(open_runs.all, [](const std::weak_ptr<Run>& run) { return run.expired(); });
-  if (open_runs.all.empty()) {
-    if (own.size() >= kMostOwnRequests) own.clear();
-    own.insert(request);
-  }
   for (const std::weak_ptr<Run>& each : open_runs.all) {
     const std::shared_ptr<Run> run = each.lock();
     if (!run) continue;
     if (run->is_first) {
-      run->tape->strays[request].insert(fingerprint);
-    } else if (const auto first = run->tape->strays.find(request); first != run->tape->strays.end()) {
-      run->is_spoilt |= first->second != std::set{fingerprint};
+      Tape::Stray& stray = run->tape->strays[request];
+      stray.fingerprints.insert(fingerprint);
+      stray.is_habit &= is_habit;
+      if (is_habit) run->tape->has_seen_habit = true;
+      continue;
     }
+    const auto first = run->tape->strays.find(request);
+    if (first == run->tape->strays.end() || first->second.fingerprints == std::set{fingerprint}) continue;
+    run->repeats =
+        std::max(run->repeats, first->second.is_habit ? Repeats::kDifferMaybeHarmlessly : Repeats::kDiffer);
   }
 }
 
@@ -89,18 +91,15 @@ void BeginRun(std::shared_ptr<Tape> tape, bool is_first) {
   PerThread<Runs>().push_back(run);
 }
 
-void EndRun(const Tape& tape) {
+Repeats EndRun(const Tape& tape) {
   auto& runs = PerThread<Runs>();
   const auto own =
       std::find_if(runs.rbegin(), runs.rend(), [&](const auto& run) { return run->tape.get() == &tape; });
-  if (own == runs.rend()) return;
+  if (own == runs.rend()) return Repeats::kAgree;
   const std::shared_ptr<Run> run = std::move(*own);
   runs.erase(std::next(own).base());
   const std::lock_guard lock(open_runs.mutex);
-  Require(
-      !run->is_spoilt,
-      "another thread looked up for a checkpointed region, and got other rows for the backward pass: hand it "
-      "over through a ThreadPoolExecutor, or look up on the region's thread or outside the region");
+  return run->repeats;
 }
 
 std::shared_ptr<const Fetched> FetchOnce(const std::function<uint64_t()>& request,

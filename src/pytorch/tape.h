@@ -3,6 +3,7 @@
 // (journal/never-looking-up-twice.md).
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <exception>
 #include <functional>
@@ -27,16 +28,25 @@ struct Tape {
   };
   std::mutex mutex;            // since a job may outlast the run that gave it to another thread
   std::vector<Entry> entries;  // guarded by mutex
-  // What threads in no region were answered during the first run: fingerprints, by request. They may have
-  // been working for this one.
-  std::map<uint64_t, std::set<uint64_t>> strays;  // guarded by the mutex of all open runs
+  // What threads in no region were answered during the first run. They may have been working for this one.
+  struct Stray {
+    std::set<uint64_t> fingerprints;
+    bool is_habit = true;  // Its thread had made the request before, as a health check has.
+  };
+  std::map<uint64_t, Stray> strays;  // by request; guarded by the mutex of all open runs
+  std::atomic<bool> has_seen_habit = false;
 };
 
 // The calling thread begins and ends a run of a region. Regions may nest, and one that threw may end late.
 void BeginRun(std::shared_ptr<Tape> tape, bool is_first);
-// Fails if another thread has repeated, during a later run, a lookup that it made only during the first, and
-// was answered otherwise.
-void EndRun(const Tape& tape);
+// Whether a thread in no region has repeated, during a later run, a lookup from the first, and was answered
+// otherwise.
+enum class Repeats : uint8_t {
+  kAgree = 0,
+  kDifferMaybeHarmlessly = 1,  // only in habits
+  kDiffer = 2,
+};
+Repeats EndRun(const Tape& tape);
 
 // What `fetch` gives or throws, or, in a later run, what it did in the first. `request` gives a checksum of
 // what is asked, which must be the same in each run.

@@ -1,10 +1,12 @@
 """A backward pass has the rows of its forward pass, whatever PyTorch recomputes and whatever is published."""
 
 import contextlib
+import inspect
 import queue
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.pool import ThreadPool
 from typing import Any
 
 import pytest
@@ -20,7 +22,6 @@ from torch.utils.checkpoint import (
 
 import sheaf.torch
 from sheaf.torch import Embeddings
-from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.support import DEADLINE_MS, PATIENCE_S, Cluster
 from tests.interfaces.test_torch import BATCH, DIM, OTHER_BATCH, exported, features, local, publish, sparse
 
@@ -75,7 +76,7 @@ def recomputing_everything() -> Any:
     return create_selective_checkpoint_contexts(lambda *_, **__: CheckpointPolicy.MUST_RECOMPUTE)
 
 
-WAYS: dict[str, Callable[[Embeddings], Loss]] = {
+WAYS: dict[str, Callable[[Any], Loss]] = {
     "checkpoint": lambda sparse: checkpointed(loss_of(sparse)),
     "reentrant": lambda sparse: checkpointed(loss_of(sparse), reentrant=True),
     "to_the_end": lambda sparse: checkpointed(loss_of(sparse), early_stop=False),
@@ -241,35 +242,70 @@ def test_a_region_that_hands_its_lookup_over_in_another_way_fails_if_the_rows_ha
             total.backward()
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it cannot be told from a health check")
-def test_a_worker_that_has_seen_the_batch_outside_a_region_gives_no_wrong_gradient(
-    cluster: Cluster, table: str, sparse: Embeddings
+@contextlib.contextmanager
+def through_a_thread_pool(model: Any) -> Iterator[Any]:
+    with ThreadPool(1) as pool:
+        yield lambda *batch: pool.apply(model, batch)
+
+
+@contextlib.contextmanager
+def through_a_callback(model: Any) -> Iterator[Any]:
+    answered = queue.Queue[Any]()
+
+    def ask(*batch: Tensor) -> Any:
+        may_end = threading.Event()
+        pool.submit(may_end.wait).add_done_callback(lambda _: answered.put(model(*batch)))
+        may_end.set()
+        return answered.get(timeout=PATIENCE_S)
+
+    with ThreadPoolExecutor(1) as pool:
+        yield ask
+
+
+@contextlib.contextmanager
+def through_an_early_submit(model: Any) -> Iterator[Any]:
+    with ThreadPoolExecutor(1) as pool:
+        yield lambda *batch: inspect.unwrap(ThreadPoolExecutor.submit)(pool, model, *batch).result()
+
+
+@pytest.mark.parametrize(
+    "way", ["checkpoint", "reentrant", "selective", "nested", "nested_mixed", "from_a_job"]
+)
+@pytest.mark.parametrize(
+    "worker", [through_a_queue, through_a_thread_pool, through_a_callback, through_an_early_submit]
+)
+def test_so_it_does_if_the_worker_has_seen_the_batch_outside_a_region(
+    cluster: Cluster, table: str, sparse: Embeddings, worker: Any, way: str
 ) -> None:
-    rows, weight = publish(cluster, table)[0], new_weight()
+    """The worker returns tensors of its own, and with a weight of 0 the loss is the same for any rows."""
+    rows, weight = publish(cluster, table)[0], torch.zeros(DIM, requires_grad=True)
+    expected = torch.autograd.grad(score(local(rows, *BATCH), weight), weight)[0]
     checkpointed(torch.sum)(weight)
-    with through_a_queue(sparse) as remote:
+    with worker(lambda *batch: [{name: each + 0 for name, each in sparse(*batch)[0].items()}]) as remote:
         remote(*BATCH)
-        total = checkpointed(loss_of(remote))(weight)
+        loss = checkpointed(loss_of(in_a_pool(remote))) if way == "from_a_job" else WAYS[way](remote)
+        loss(weight).backward()
+        torch.testing.assert_close(weight.grad, expected)
+        total = loss(weight)
         publish(cluster, table)
-        with contextlib.suppress(RuntimeError):
+        with pytest.raises(RuntimeError, match="another thread looked up for a checkpointed region"):
             total.backward()
-    is_right = weight.grad is None or torch.allclose(weight.grad, gradient_with(rows), atol=1e-5)
-    must_hold(is_right, "it had the later version's rows")
 
 
+@pytest.mark.parametrize("way", ["checkpoint", "to_the_end", "selective", "nested"])
 def test_a_thread_that_repeats_a_lookup_for_itself_neither_fails_a_region_nor_gets_its_rows(
-    cluster: Cluster, table: str, sparse: Embeddings
+    cluster: Cluster, table: str, sparse: Embeddings, way: str
 ) -> None:
     (rows, first), weight, versions = publish(cluster, table), new_weight(), []
     checkpointed(torch.sum)(weight)
     with through_a_queue(sparse) as health_check:
         health_check(*BATCH)
 
-        def loss(weight: Tensor) -> Tensor:
-            versions.append(int(health_check(*BATCH).version))
-            return loss_of(sparse)(weight)
+        def checked(*batch: Tensor) -> Any:
+            versions.append(int(health_check(*batch).version))
+            return sparse(*batch)
 
-        total = checkpointed(loss)(weight)
+        total = WAYS[way](checked)(weight)
         second = publish(cluster, table)[1]
         total.backward()
     torch.testing.assert_close(weight.grad, gradient_with(rows))
