@@ -106,7 +106,17 @@ The patch only changed the timing. 0.2.0 has the same code, though we did not ru
 **A lease now counts only for the cluster that it was given for** (`ControllerLink::lease_end`). Nor does a reply give one if the node has joined a cluster since it sent the heartbeat. `NodeLeaseTest` has both cases.
 The other way was for a blank leader not to vouch. But its word also keeps a blank node from joining a cluster by gossip, and a leader of 0.2.0 would still give it.
 
-Not settled: routers' terms name no cluster either. They need a view of the leader's own epoch, and a node's word within the last second. No test sets a router beside a blank leader of that epoch.
+**Routers had the same hole, with no end to it.** Their terms need a view of the leader's own epoch, which looked like a guard. But a leader that finds etcd empty counts from epoch 1 again, which is also the epoch of any cluster that still has its first leader.
+A real cluster showed it at the first try: with one stale node that could not reach the leader, a router gave version 1 with no mark after version 2 had returned, and each heartbeat renewed that (`test_founding.py`).
+
+| Option | Verdict |
+|---|---|
+| The terms name their cluster | Not built. Hellos already keep a router from any other founding, so only the blank one is left, and routers of 0.2.0 would ignore the field. |
+| The router refuses terms of version 0 | Not built. Its cache would be useless for a heartbeat after a cluster's first publish. |
+| A blank leader gives no terms | Not built. The router would take itself for leaderless, and become ready before it is listed. |
+| **It gives terms of epoch 0, which no view meets** | Chosen. It also protects older routers. A leader of 0.2.0 still has the hole. |
+
+Another model read the nodes' fix, and found it sound. `vouched()` and `is_late()` still count a blank leader's word after the node has taken a catalog. They decide readiness and when to gossip, for at most 3 s, and no mark.
 
 ## Left
 

@@ -277,6 +277,8 @@ std::vector<NodeInfo> Publication::LaggingRouters() const {
 
 std::optional<LeaseTerms> Publication::TermsFor(const std::string& router) const {
   if (std::ranges::count(term_.saved->routers, router, &NodeInfo::name) == 0) return std::nullopt;
+  // With etcd erased, its epoch may be that of some cluster's old view. No view meets these.
+  if (term_.saved->stamp.cluster.empty()) return LeaseTerms();
   LeaseTerms terms = terms_;
   terms.version = std::max(terms.version, long_decided_);
   for (const auto& [number, decided] : decided_at_) {

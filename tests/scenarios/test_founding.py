@@ -214,3 +214,29 @@ def test_accepting_a_loss_knows_seeds_by_other_addresses(unstarted: Cluster) -> 
     cluster.kill(*(lost := replicas(0, (1, 2))))
     assert eventually(lambda: cluster.status()["awaited"] == lost)
     assert cluster.ask("recover", "--accept-loss", *lost).json()["next_version"] > 10**12
+
+
+def test_a_leader_that_finds_etcd_empty_lets_no_router_vouch_for_an_old_version(unstarted: Cluster) -> None:
+    """It counts its epochs from 1 again, as the leader of the router's view did."""
+    cluster, stale = unstarted, replicas(0)[2]
+    cluster.up("--shards", 1, "--routers", 1)
+    (router,) = cluster.names("router")
+    cluster.publish({"t": new_rows([1])})
+    cluster.await_health()
+    cluster.kill(stale)
+    cluster.publish({"t": new_rows([1])})
+    cluster.kill(*cluster.processes())
+    for name in cluster.names("etcd"):
+        cluster.wipe(name)
+    nowhere, config = json.dumps([cluster.processes()[stale]["http_address"]]), cluster.config(stale)
+    config.write_text(re.sub(r"(?m)^controllers = .*$", f"controllers = {nowhere}", config.read_text()))
+    cluster.start(*cluster.control_plane(), stale, router)
+
+    def is_unmarked() -> bool:
+        reply = cluster.lookup({"t": [1]}, "--routed")
+        return reply.code == "ok" and not reply.json()["in_doubt"]
+
+    controllers = cluster.names("controller")
+    assert eventually(lambda: any(cluster.metric(name, "sheaf_controller_leader") for name in controllers))
+    assert eventually(lambda: cluster.lookup({"t": [1]}, "--routed").code == "ok")
+    assert not eventually(is_unmarked, 5)
