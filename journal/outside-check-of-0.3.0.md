@@ -21,7 +21,7 @@ the slowest lookup took 0.78 s, against 0.2.0's 0.04. These are new clients on `
 | The same, with the whole client at nice 10 | 0 of 156, and 0 of 324 |
 | With the new rules for overload; with handshakes at the client's own priority until `Connect` returns; 0.2.0 | 4 of 60; 1 of 84; 0 of 138 |
 
-Dials that follow `Connect` are still of low priority. Keeping the client's own until its first lookup is answered would be the next step. It was not tried.
+Dials that followed `Connect` were still of low priority. [None of a client's is now](pacing-dials.md#a-client-keeps-its-priority).
 
 ## What held
 
@@ -77,7 +77,7 @@ That author also changed three tests, which another model read and found as stri
 The test of kept connections keeps each alive, since an ID can be used again once its connection has gone.
 
 That model then tried the guard against reruns, and checkpointed lookups, for ten minutes. Partial reruns, copies, rebuilds, rollbacks, a restart and eight writers held, as did `submit`, `map`, nested pools and asyncio.
-Three things did not. They are in the known issues, but have no expected failures yet:
+Three things did not, and have since been fixed, [the reruns](rerun-deltas.md#each-table-has-its-own-time) and [the worker](never-looking-up-twice.md#a-worker-or-a-health-check):
 
 - An unsealed delta that was sent by `--table`, and later whole, undid a delta in between.
 - An old delta passed after a `--diff` had saved the last rebuild's rows again.

@@ -57,11 +57,27 @@ Each table records when its latest delta was saved. A rebuild clears that, and a
 Two things that 0.2.0 took now need a flag: going back by hand to an unsealed delta's very rows, and replaying deltas on an export that ended after they were saved. Both look exactly like the rerun, and a refusal loses nothing.
 One table's repeated deletes count only if the delta has nothing new, or a queue under one seal would be refused.
 
+## Each table has its own time
+
+[A second look](outside-check-of-0.3.0.md#after-the-last-fixes) found more. Most had one cause: a delta's time was that of its latest table, so it changed with the tables that were sent along. The publisher now gives each table's.
+
+| Rerun | Now |
+|---|---|
+| Whole, after it was first sent by `--table` | Each table is looked for from its own time on. |
+| From an unsealed copy with fewer tables, or more | It is a copy if all the tables of one of the two are in the other. Any one shared table would be too little: a new delta may take a small table back to earlier values. |
+| From an unsealed copy, after 2,000 versions | The pages of keys have its checksum. They lack its time, so it counts as older than everything. |
+| Some tables of an unsealed delta whose checksums are gone | The key keeps the earliest of its tables' times too. A narrower delta with no seal, key or base that was saved within that span is refused. That can be another writer's, if 4,096 tables have overtaken it. |
+| The same, after 2,000 versions | The pages hold one time for a delta, so they no longer clear files with no seal, key or base. Those may wait for 2,000 versions, as before the pages. |
+| After the last rebuild's rows were saved again, whole or by `--diff` | The table keeps both times. The delta's own files are older than the second, and are refused. |
+
+The last nearly went another way: to drop the rule that such rows keep their first time. But a job that fetches a save and its deltas again would then publish the save, be refused its deltas, and leave old rows served. Its deltas are copies, so copies still go by the first time.
+
 ## What is left
 
 - The refusal comes at the commit, since only then are the rows' checksums known. A dry run misses it. The check is part of composing a version, so it will be repeated when a delta is laid on a later base.
 - Arrays have no time, and files that a rerun seals again have a new one. They look like new changes, and need a key.
-- So does an unsealed copy that only deletes, lacks some tables or has left the window, and some tables of an unsealed delta whose checksums are gone.
+- So does an unsealed copy that only deletes, since the same IDs may well be deleted twice. So does a copy of some tables whose checksums are gone: keeping them all takes 8 MB at 500 tables, in a catalog that is synced at each save.
+- After a table has gone back to its last rebuild's rows, a stray copy of a delta is the very call that a replay begins with. So is the delta itself, if those rows came as whole arrays. These have expected failures.
 - Keys have no time either, so for arrays a day needs the 4.1 MB, and a catalog that is synced in pieces. Random keys need not be kept beyond the window.
 
 A test allowed etcd 50 bytes for each version until the window is full, and it now takes 61. Even one time of 8 bytes would not have fitted, so the bound was raised by the 21 that were added. [The review](changes-reviewed-for-0.3.0.md#the-bound-on-etcds-bytes) then made it exact.

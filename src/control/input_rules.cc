@@ -244,7 +244,7 @@ Status AcceptPart(const Catalog& catalog, const FinishPart& request, bool contes
   for (const TableTally& tally : request.sent) note_origin(tally.table, IdOrigin::kGiven);
   for (const std::string& name : request.numbered) note_origin(name, IdOrigin::kNumbered);
   draft.terms.is_export |= request.is_export;
-  if (!rewrites && part.saved_ns != 0) AddToSentTables(request.sent, draft);
+  if (!rewrites && part.saved_ns != 0) AddToSentTables(request, draft);
   draft.parts[request.number] = std::move(part);
   return {};
 }

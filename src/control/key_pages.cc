@@ -201,4 +201,15 @@ bool KeyPages::MayHaveSent(const Catalog& catalog, uint64_t input, int64_t saved
          });
 }
 
+bool KeyPages::HasOriginal(const Catalog& catalog, uint64_t input, int64_t saved_ns, uint64_t number) const {
+  const auto is_it = [&](Entry entry) {
+    return entry.input == input && entry.saved != 0 && entry.number != 0 && entry.number < number;
+  };
+  return std::ranges::any_of(catalog.paged_keys.pages, [&](const KeyPage& listed) {
+    const auto page = pages_.find(listed.checksum);
+    return saved_ns > listed.saved_ns && page != pages_.end() &&
+           std::ranges::any_of(EntriesOf(page->second), is_it);
+  });
+}
+
 }  // namespace sheaf

@@ -34,6 +34,8 @@ class KeyPages {
   // Whether a delta that was saved then, with that InputChecksum, may be or be a part of one that has left
   // Catalog::used_keys.
   bool MayHaveSent(const Catalog& catalog, uint64_t input, int64_t saved_ns) const;
+  // Whether a delta with that InputChecksum, from files older than `saved_ns`, made a version below `number`.
+  bool HasOriginal(const Catalog& catalog, uint64_t input, int64_t saved_ns, uint64_t number) const;
 
  private:
   void Cut(Term& term);

@@ -98,6 +98,7 @@ class KeyPagesTest : public testing::Test {
   Result<bool> Retry(const BeginDraft& request) { return IsRetry(term_.catalog, request, term_.key_pages); }
 
   Code Commit(DraftRecord draft) {
+    BackdateCopy(term_.catalog, term_.key_pages, draft);
     ClearIfUnsent(term_.catalog, term_.key_pages, draft);
     return CheckIsNoRerun(term_.catalog, current_, draft).code();
   }
@@ -150,6 +151,20 @@ TEST_F(KeyPagesTest, ADeltaThatHasWaitedLongPassesAndARerunDoesNot) {
   ClearIfUnsent(term_.catalog, term_.key_pages, slow);
   Publish(3 * kPerPage);
   EXPECT_EQ(CheckIsNoRerun(term_.catalog, current_, slow).code(), Code::kConflict);
+}
+
+TEST_F(KeyPagesTest, NorDoesAnUnsealedCopyOfAnOldDeltaOrAnyOfItsTables) {
+  Publish(5 * kPerPage);
+  const auto unsealed = [](uint64_t rows, int64_t saved_ns) {
+    DraftRecord draft = Delta(rows, saved_ns);
+    draft.key = Uid::New().ToString();
+    draft.overtakes_deltas = true;
+    draft.terms.sent = {{.checksum = rows, .has_upserts = true, .saved_ns = saved_ns}};
+    return draft;
+  };
+  EXPECT_EQ(Commit(unsealed(10, SavedNs(6 * kPerPage))), Code::kConflict);
+  EXPECT_EQ(Commit(unsealed(UINT64_MAX, SavedNs(10) - 1)), Code::kConflict);
+  EXPECT_EQ(Commit(unsealed(UINT64_MAX, SavedNs(4 * kPerPage))), Code::kOk);
 }
 
 TEST_F(KeyPagesTest, KeysThatNoWitnessHasStoredStayInTheCatalogUntilLongAfter) {

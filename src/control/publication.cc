@@ -248,7 +248,7 @@ Status Publication::Commit(const CommitDraft& request) {
   }
   if (draft->kind != DraftKind::kRebalance) SHEAF_TRY(CheckParts(*draft));
   if (!draft->copy) SHEAF_TRY(SettleIdOrigins(*draft));
-  BackdateCopy(term_.catalog, *draft);
+  BackdateCopy(term_.catalog, term_.key_pages, *draft);
   ClearIfUnsent(term_.catalog, term_.key_pages, *draft);
   draft->commit_requested = true;
   return {};

@@ -6,7 +6,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "control/key_pages.h"
@@ -15,13 +14,15 @@
 namespace sheaf {
 
 // For each part of files, once.
-void AddToSentTables(std::span<const TableTally> sent, DraftRecord& draft);
+void AddToSentTables(const FinishPart& part, DraftRecord& draft);
 
-// Once the draft's parts are final. Unsealed files with the very vectors of a recent delta are a copy of it,
-// and take its time, unless the caller chose a key or a base.
-void BackdateCopy(const Catalog& catalog, DraftRecord& draft);
+// Once the draft's parts are final. Unsealed tables with the very vectors of an earlier delta's are a copy,
+// and take its time, unless the caller chose a key or a base, or each of the two has tables that the other
+// lacks.
+void BackdateCopy(const Catalog& catalog, const KeyPages& pages, DraftRecord& draft);
 
-// Then too. Notes if the pages of keys show that the delta is new, however long it has waited.
+// Then too. Notes if the pages of keys show that the delta is new, however long it has waited. They cannot
+// for one with no seal, chosen key or base.
 void ClearIfUnsent(const Catalog& catalog, const KeyPages& pages, DraftRecord& draft);
 
 // After that: kConflict if it may be such a rerun. `current` is its model's.
@@ -29,7 +30,7 @@ Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, cons
 
 // InputRecord::patched_ns of `table`, which is one of the draft's, once that is published.
 int64_t PatchedNsAfter(const DraftRecord& draft, const DraftTable& table, int64_t before_ns);
-// Sets InputRecord::rebuilt_ns in `record`, which is that table's, with its new digest.
+// Sets the times of the last rebuild in `record`, which is that table's, with its new digest.
 void DateRebuild(const DraftRecord& draft, const DraftTable& table, const InputRecord& before,
                  TableRecord& record);
 

@@ -9,6 +9,7 @@ namespace sheaf {
 namespace {
 
 constexpr int64_t kSecondNs = 1'000'000'000;
+constexpr const char* kWide = "wide";
 
 struct Delta {
   uint64_t rows = 0;     // stands for their content
@@ -38,10 +39,23 @@ class RerunsTest : public testing::Test {
     for (TableChange& table : request.tables) table.change = ChangeKind::kPatch;
     FinishPart part{.part = {.made_ns = is_sealed ? saved_ns : kSecondNs, .saved_ns = saved_ns}};
     for (const auto& [table, content] : rows) {
+      part.files.emplace_back(table, SourceFiles{.saved_ns = saved_ns - earlier_by_ns_[table]});
       TableTally& tally = part.sent.emplace_back(TableTally{.table = table});
       (content % 2 == 1 ? tally.upserts : tally.deletes) = {1, content};
     }
     return Publish(request, part).code();
+  }
+
+  // Six, 10 ns apart, with more tables than the catalog keeps checksums for.
+  void SendWideDeltas(bool is_sealed) {
+    std::map<std::string, uint64_t> rows = {{kWide, 1}};
+    for (int table = 1; table < 1000; ++table) rows[Cat(kWide, Mix(table))] = 1;
+    const auto names = std::views::keys(rows);
+    ASSERT_TRUE(cluster_.Publish(TestCluster::Replace(NewKey(), {names.begin(), names.end()})).ok());
+    for (int64_t saved_ns = 10; saved_ns <= 60; saved_ns += 10) {
+      ASSERT_EQ(SendTables(rows, saved_ns, is_sealed), Code::kOk);
+      for (uint64_t& content : std::views::values(rows)) content += 2;
+    }
   }
 
   void RebuildFrom(uint64_t rows, int64_t saved_ns) {
@@ -76,6 +90,7 @@ class RerunsTest : public testing::Test {
 
   TestCluster cluster_;
   int keys_ = 0;
+  std::map<std::string, int64_t> earlier_by_ns_;  // than the time that SendTables is given
 };
 
 TEST_F(RerunsTest, OnlyTheLastDeltaMayBeSentAgain) {
@@ -145,6 +160,21 @@ TEST_F(RerunsTest, ARerunIsKnownByAnyOfItsTables) {
   EXPECT_EQ(SendTables({{"a", 5}}, 30), Code::kOk);
 }
 
+TEST_F(RerunsTest, AndByThoseThatWereSentAheadOfTheRest) {
+  int64_t now_ns = 0;
+  for (const bool is_sealed : {false, true}) {
+    for (const uint64_t rows : {1, 2}) {
+      now_ns += 100;
+      earlier_by_ns_.clear();
+      ASSERT_EQ(SendTables({{"a", now_ns + rows}}, now_ns, is_sealed), Code::kOk);
+      ASSERT_EQ(SendTables({{"a", now_ns + 5}}, now_ns + 5, is_sealed), Code::kOk);
+      earlier_by_ns_["a"] = 10;
+      EXPECT_EQ(SendTables({{"a", now_ns + rows}, {"b", now_ns + 7}}, now_ns + 10, is_sealed),
+                Code::kConflict);
+    }
+  }
+}
+
 TEST_F(RerunsTest, DeltasUnderOneSealMayRepeatATableThatHasNotChangedOrTheDeletesOfOne) {
   for (const auto& [a, b] : {std::pair(1, 2), {3, 7}, {5, 7}, {7, 7}, {9, 2}})
     EXPECT_EQ(SendTables({{"a", a}, {"b", b}}, 10), Code::kOk) << a;
@@ -152,17 +182,29 @@ TEST_F(RerunsTest, DeltasUnderOneSealMayRepeatATableThatHasNotChangedOrTheDelete
 }
 
 TEST_F(RerunsTest, ADeltaThatHasLostItsTablesChecksumsIsKnownByItsSeal) {
-  std::map<std::string, uint64_t> rows;
-  for (int table = 0; table < 1000; ++table) rows[Cat("wide", Mix(table))] = 1;
-  const auto names = std::views::keys(rows);
-  ASSERT_TRUE(cluster_.Publish(TestCluster::Replace(NewKey(), {names.begin(), names.end()})).ok());
-  for (int64_t saved_ns = 10; saved_ns <= 60; saved_ns += 10) {
-    ASSERT_EQ(SendTables(rows, saved_ns), Code::kOk);
-    for (uint64_t& content : std::views::values(rows)) content += 2;
-  }
+  SendWideDeltas(/*is_sealed=*/true);
   EXPECT_LT(Encode(cluster_.Saved().used_keys).size(), 34'000);
-  EXPECT_EQ(SendTables({{names.front(), 1}}, 10), Code::kConflict);
-  EXPECT_EQ(SendTables({{names.front(), 99}}, 11), Code::kOk);
+  EXPECT_EQ(SendTables({{kWide, 1}}, 10), Code::kConflict);
+  EXPECT_EQ(SendTables({{kWide, 99}}, 11), Code::kOk);
+}
+
+TEST_F(RerunsTest, OrByTheTimeThatItsSaveTook) {
+  earlier_by_ns_[kWide] = 3;
+  SendWideDeltas(/*is_sealed=*/false);
+  earlier_by_ns_.clear();
+  EXPECT_EQ(SendTables({{kWide, 1}}, 7, false), Code::kConflict);
+  EXPECT_EQ(SendTables({{kWide, 99}}, 6, false), Code::kOk);
+  EXPECT_EQ(SendTables({{kWide, 101}}, 8, false, "chosen"), Code::kOk);
+}
+
+TEST_F(RerunsTest, AnUnsealedCopyIsKnownWithFewerTablesOrMore) {
+  ASSERT_EQ(SendTables({{"a", 1}, {"b", 3}}, 10, false), Code::kOk);
+  ASSERT_EQ(SendTables({{"a", 5}}, 20, false), Code::kOk);
+  ASSERT_EQ(SendTables({{"a", 7}, {"b", 7}}, 30, false), Code::kOk);
+  EXPECT_EQ(SendTables({{"b", 3}}, 100, false), Code::kConflict);
+  EXPECT_EQ(SendTables({{"a", 5}, {"b", 9}}, 100, false), Code::kConflict);
+  EXPECT_EQ(SendTables({{"b", 7}}, 100, false), Code::kOk);
+  EXPECT_EQ(SendTables({{"a", 11}, {"b", 3}}, 110, false), Code::kOk);  // A new one may go back in one table.
 }
 
 TEST_F(RerunsTest, AnUnsealedCopyHasItsOriginalsTime) {
@@ -191,13 +233,24 @@ TEST_F(RerunsTest, ARerunUndoesNoRebuildFromALaterSave) {
   ExpectSent({{2, 20}});
 }
 
-TEST_F(RerunsTest, ButFollowsOneFromAnEarlierSaveOrOfTheRowsThatItFollowedBefore) {
+TEST_F(RerunsTest, ButFollowsOneFromAnEarlierSave) {
   ExpectSent({{1, 10}, {2, 20}});
   RebuildFrom(100, 15);
   ExpectRefused({1, 10});
   ExpectSent({{2, 20}});
+}
+
+TEST_F(RerunsTest, TheLastRebuildsRowsSavedAgainTakeOnlyCopiesOfTheDeltasThatFollowedThem) {
+  const auto send = [&](uint64_t rows, int64_t saved_ns) {
+    return SendTables({{"a", rows}}, saved_ns, false);
+  };
+  ASSERT_EQ(send(1, 5), Code::kOk);
+  RebuildFrom(100, 10);
+  for (const int rows : {3, 5}) ASSERT_EQ(send(rows, 10 + rows), Code::kOk);
   RebuildFrom(100, 30);
-  ExpectSent({{2, 20}});
+  EXPECT_EQ(send(3, 13), Code::kConflict);
+  EXPECT_EQ(send(1, 29), Code::kConflict);
+  for (const int rows : {3, 5}) EXPECT_EQ(send(rows, 26 + rows), Code::kOk);
 }
 
 // The catalog alone, so that there can be many versions.

@@ -47,9 +47,9 @@ struct SourceFiles {
   std::optional<DeltaStamp> delta;  // if it has a seal or a marker
   std::vector<SaveSpan> saves;      // by each of its seals, the outermost first
   int64_t made_ns = 0;  // the publisher's own: the last save to write one, by its earliest seal. 0 with none.
-  // Its own too: that, or else when the last was written. 0 if the caller skips their times.
+  // That, or else when the last was written. 0 if the caller skips their times.
   int64_t saved_ns = 0;
-  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach, delta, saves)
+  SHEAF_FIELDS(count, listed, allow_unlisted, complete, reach, delta, saves, saved_ns)
 };
 
 }  // namespace sheaf

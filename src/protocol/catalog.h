@@ -81,8 +81,9 @@ struct InputRecord {
   int64_t patched_ns = 0;  // when the latest delta since its rebuild was saved (control/reruns.h)
   int64_t rebuilt_ns = 0;  // when that rebuild's rows were first saved
   uint32_t rebuilt_checksum = 0;
+  int64_t resaved_ns = 0;  // when they were last saved again, if ever
   SHEAF_FIELDS(files, whole_listed, delta_listed, whole_reach, delta_reach, deltas, made_ns, patched_ns,
-               rebuilt_ns, rebuilt_checksum)
+               rebuilt_ns, rebuilt_checksum, resaved_ns)
 
   bool operator==(const InputRecord&) const = default;
 };
@@ -194,7 +195,9 @@ struct Part {
 struct TableInput {
   uint64_t checksum = 0;  // the InputChecksum of that table alone
   bool has_upserts = false;
-  SHEAF_FIELDS(checksum, has_upserts)
+  int64_t saved_ns = 0;  // the latest SourceFiles::saved_ns of its own files, or a copy's original's
+  bool is_copy = false;
+  SHEAF_FIELDS(checksum, has_upserts, saved_ns, is_copy)
 };
 
 // What a publish said of its rows, by table.
@@ -328,7 +331,8 @@ struct DraftOutcome {
 struct SentTables {
   uint32_t count = 0;
   std::vector<uint64_t> checksums;  // as in TableInput, and sorted; only the latest deltas keep them
-  SHEAF_FIELDS(count, checksums)
+  int64_t first_saved_ns = 0;       // the earliest of their times
+  SHEAF_FIELDS(count, checksums, first_saved_ns)
 };
 
 // A published delta that came from files (control/reruns.h).

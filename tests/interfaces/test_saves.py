@@ -695,19 +695,38 @@ def test_nor_does_one_of_parquet(job: Job) -> None:
         send(0)
 
 
-@pytest.mark.parametrize("how", ["one of its tables", "an unsealed copy", "after a rebuild", "after a diff"])
+@pytest.mark.parametrize(
+    "how",
+    [
+        "one of its tables",
+        "an unsealed copy",
+        "one of its tables, from a copy",
+        "whole, though first sent in parts",
+        "whole, though first sent in parts, from a copy",
+        "after a rebuild",
+        "after a diff",
+        "after a rebuild to the last one's rows",
+        "after a diff to the last one's rows",
+    ],
+)
 def test_nor_does_any_other_rerun(job: Job, how: str) -> None:
-    job.rebuild()
+    def rebuild(folder: str, value: int, *flags: str) -> None:
+        for table, row_id in itertools.product("tu", range(2)):
+            job.write(f"{folder}/{table}", value, row_id, part=f"-{row_id}-of-2")
+        assert not job.send(Send((folder,)), *flags)
+
+    rebuild("first", 99)
     for number in range(2):
         for table in "tu":
             job.write(f"delta{number}/{table}", number)
-        assert not job.send(Send((f"delta{number}",), delta=True))
-    if how == "an unsealed copy":
+        for flags in [("--table", name) for name in "tu"[: 2 - number]] if "in parts" in how else [()]:
+            assert not job.send(Send((f"delta{number}",), delta=True), *flags)
+    if "in parts" in how:
+        job.rows["u", 0] = 0
+    if "copy" in how:
         shutil.copytree(job.out / "delta0", job.out / "copy", copy_function=shutil.copyfile)
     elif how.startswith("after"):
-        for table, row_id in itertools.product("tu", range(2)):
-            job.write(f"whole/{table}", 7, row_id, part=f"-{row_id}-of-2")
-        assert not job.send(Send(("whole",)), *["--diff"] * (how == "after a diff"))
-    rerun = Send(("copy" if how == "an unsealed copy" else "delta0",), delta=True)
-    assert "would undo" in job.send(rerun, *(("--table", "t") if how == "one of its tables" else ()))
+        rebuild("whole", 99 if "last one" in how else 7, *["--diff"] * ("a diff" in how))
+    rerun = Send(("copy" if "copy" in how else "delta0",), delta=True)
+    assert "would undo" in job.send(rerun, *["--table", "t"] * ("one of its tables" in how))
     job.must_serve_its_rows(Send(tables=("t", "u")))
