@@ -7,9 +7,10 @@ import pytest
 
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
+from tests.interfaces.conftest import cluster
 from tests.interfaces.test_saves import Job, Send, job
 
-__all__ = ["job"]
+__all__ = ["cluster", "job"]
 
 pytestmark = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it looks like a new delta")
 
