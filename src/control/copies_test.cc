@@ -92,18 +92,18 @@ TEST_F(Copies, EachPartHasOneClaimUntilThatLapses) {
   EXPECT_THAT(Claim(second).parts, ElementsAre(0, 1, 2));
 }
 
-TEST_F(Copies, AWatchKeepsWhatItNamesAndWhatItGives) {
+TEST_F(Copies, AWatchKeepsOnlyWhatItNames) {
   checksum_of_next_table.reset();
-  const auto publish_and_watch = [&](const std::set<uint64_t>& keeps) {
+  const auto watch_and_publish = [&](const std::set<uint64_t>& keeps) {
     ASSERT_TRUE(Call<WatchedModel>(kWatchModel, WatchModel{.job = {1, 1}, .keeps = keeps}).ok());
     for (int i = 0; i < 3; ++i) ASSERT_TRUE(Publish(Replace(Cat("key ", ++keys_))).ok());
     Run(options.retire_after + 2s);
   };
   ASSERT_THAT(Publish(Replace("one")), IsVersion(1));
-  publish_and_watch({});
-  publish_and_watch({1});
+  watch_and_publish({1});
+  watch_and_publish({1, 4});
   EXPECT_THAT(Retained(), ElementsAre(1, 4, 6, 7));
-  publish_and_watch({4});
+  watch_and_publish({4});
   EXPECT_THAT(Retained(), Not(Contains(1)));
 }
 

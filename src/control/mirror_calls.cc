@@ -10,10 +10,7 @@ namespace {
 WatchedVersion Describe(const Term& term, const Catalog& catalog, const VersionRecord& version) {
   WatchedVersion watched{.manifest = version.manifest};
   for (const TableRecord& table : version.tables) {
-    const bool was_restored = table.rolled_back || table.withdrawn_in == table.replaced_in;
-    watched.tables.push_back({.digest = table.digest,
-                              .rebuilt_in = was_restored ? 0 : table.replaced_in,
-                              .numbered = table.ids == IdOrigin::kNumbered});
+    watched.tables.push_back({table.digest, table.replaced_in, table.ids == IdOrigin::kNumbered});
   }
   for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
     std::vector<NodeInfo>& holders = watched.holders.emplace_back();
@@ -38,12 +35,13 @@ Status MirrorCalls::OnWatch(WatchModel request, const Leader::Reply& reply) {
   SHEAF_TRY(CheckUpgraded(term_, "a mirror"));
   if (request.keeps.size() > Readings::kMostVersions)
     return Error(Code::kInvalidArgument, "a mirror keeps at most ", Readings::kMostVersions, " versions");
+  if (!request.job.empty()) term_.readings.KeepOnly(term_, request.job, request.model, request.keeps);
   return calls_.AwaitReadOnly(
       [this, request = std::move(request)](bool overdue) { return Answer(request, overdue); }, reply,
       term_.now() + kControlHold);
 }
 
-std::optional<Result<Bytes>> MirrorCalls::Answer(const WatchModel& request, bool overdue) {
+std::optional<Result<Bytes>> MirrorCalls::Answer(const WatchModel& request, bool overdue) const {
   if (!state_.MayEdit() || !term_.saved) return Status(Code::kNotLeader, state_.WhyNotReady());
   const Catalog& catalog = *term_.saved;
   const VersionRecord* version =
@@ -53,12 +51,6 @@ std::optional<Result<Bytes>> MirrorCalls::Answer(const WatchModel& request, bool
   const bool is_known = version != nullptr && version->manifest.identity == request.known;
   if (is_known && !overdue) return std::nullopt;
 
-  if (!request.job.empty()) {
-    std::set<uint64_t> keeps = request.keeps;
-    if (version != nullptr) keeps.insert(version->manifest.number);
-    if (request.ends_job) keeps.clear();
-    term_.readings.KeepOnly(term_, request.job, request.model, keeps);
-  }
   WatchedModel answer{
       .cluster = catalog.cluster_name.empty() ? catalog.stamp.cluster.ToString() : catalog.cluster_name,
       .founding = catalog.stamp.cluster,
@@ -80,6 +72,8 @@ Status MirrorCalls::OnClaim(ClaimParts request, const Leader::Reply& reply) {
     std::erase_if(claims_, [&](const auto& each) {
       return each.second.job == request.job || each.second.until <= term_.now();
     });
+    const Result<DraftStatus> status = state_.publication->Describe({.id = draft->id});
+    if (!status.ok() || status->phase != DraftPhase::kOpen) request.wanted = 0;
     const Claim claim{request.job, term_.now() + kClaimLasts};
     for (uint32_t part = 0; part < draft->part_count; ++part) {
       if (draft->parts.contains(part)) continue;

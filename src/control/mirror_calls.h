@@ -24,7 +24,7 @@ class MirrorCalls {
     Time until;
   };
 
-  std::optional<Result<Bytes>> Answer(const WatchModel& request, bool overdue);
+  std::optional<Result<Bytes>> Answer(const WatchModel& request, bool overdue) const;
 
   LeaderState& state_;
   Term& term_ = state_.term;

@@ -74,7 +74,7 @@ VersionId BaseOf(const WatchedModel& source, const WatchedModel& copy) {
 }
 
 Crossing ChooseCrossing(const WatchedVersion& target, const WatchedVersion* served,
-                        const WatchedVersion* base, uint64_t base_number) {
+                        const WatchedVersion* base) {
   Crossing crossing;
   const Manifest& manifest = target.manifest;
   for (size_t i = 0; i < manifest.tables.size(); ++i) {
@@ -92,15 +92,28 @@ Crossing ChooseCrossing(const WatchedVersion& target, const WatchedVersion* serv
       crossing.patched.push_back(table.name);
       continue;
     }
-    const bool is_rebuilt = base_number != 0 && target.tables[i].rebuilt_in > base_number;
-    (is_rebuilt || table.shape.row_bytes() <= kComparedBytes ? crossing.whole : crossing.compared)
-        .push_back(table.name);
+    (table.shape.row_bytes() <= kComparedBytes ? crossing.whole : crossing.compared).push_back(table.name);
   }
   for (size_t i = 0; served != nullptr && i < served->tables.size(); ++i) {
     const std::string& name = served->manifest.tables[i].name;
     if (!manifest.FindTable(name)) crossing.dropped.push_back(name);
   }
   return crossing;
+}
+
+std::optional<ScanTable> SampleOf(const Manifest& target, const std::string& table) {
+  const TableEntry& entry = EntryOf(target, table);
+  const uint64_t bytes = entry.rows * (sizeof(uint64_t) + entry.shape.row_bytes());
+  if (bytes < kPartBytes) return std::nullopt;
+  // Chunks go by ID, and the lowest IDs may be the busiest.
+  const Placement placement(target.plan, entry);
+  const auto chunks = static_cast<uint32_t>((bytes / placement.width() / kScanChunkBytes) + 1);
+  return ScanTable{
+      .shard = placement.FirstShard(0), .whole = {table}, .stripe = (chunks - 1) / 2, .stripes = chunks};
+}
+
+bool HasChangedEverywhere(uint64_t changes, uint64_t rows) {
+  return static_cast<double>(changes) > kMostPatchedShare * static_cast<double>(rows);
 }
 
 BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Crossing crossing,
@@ -143,7 +156,7 @@ BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Cr
   };
   for (const std::string& name : crossing.patched) {
     const uint64_t count = counts.contains(name) ? counts.at(name) : 0;
-    if (static_cast<double>(count) > kMostPatchedShare * static_cast<double>(EntryOf(manifest, name).rows)) {
+    if (HasChangedEverywhere(count, EntryOf(manifest, name).rows)) {
       crossing.whole.push_back(name);
     } else {
       add(name, ChangeKind::kPatch, count);

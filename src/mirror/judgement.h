@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,10 +34,16 @@ struct Crossing {
   std::vector<std::string> dropped;
 };
 
-// `served` is the copy's version, if it has one. `base` is the source's version with the same rows, if that
-// is still retained, and `base_number` its number, if the copy has one.
+// `served` is the copy's version, if it has one, and `base` the source's with the same rows, if that is
+// retained.
 Crossing ChooseCrossing(const WatchedVersion& target, const WatchedVersion* served,
-                        const WatchedVersion* base, uint64_t base_number);
+                        const WatchedVersion* base);
+
+// For a table that would be compared: a scan of one chunk, whose rows show how much the copy has already.
+// Nothing if the table is too small for that to matter.
+std::optional<ScanTable> SampleOf(const Manifest& target, const std::string& table);
+// Whether so many changes make it cheaper to send all the rows.
+bool HasChangedEverywhere(uint64_t changes, uint64_t rows);
 
 // `counts` has the number of records in each of the patched tables. Moves those that have changed almost
 // everywhere to the whole ones. The request has no key.

@@ -51,15 +51,13 @@ TEST(JudgeCopy, WhatTheSourceHasLostIsNotOverwritten) {
   EXPECT_THAT(RefusalOf(At("north", 11), copy), HasSubstr("the source is north"));
 }
 
-TEST(ChooseCrossing, WithoutItsBaseATableIsComparedUnlessItWasRebuilt) {
+TEST(ChooseCrossing, WithoutABaseInTheSamePlacesATableIsCompared) {
   const WatchedVersion served = At("east", 10).version.value();
   WatchedVersion target = At("east", 12).version.value();
-  EXPECT_THAT(ChooseCrossing(target, &served, &served, 10).patched, ElementsAre("t"));
-  EXPECT_THAT(ChooseCrossing(target, &served, nullptr, 10).compared, ElementsAre("t"));
+  EXPECT_THAT(ChooseCrossing(target, &served, &served).patched, ElementsAre("t"));
+  EXPECT_THAT(ChooseCrossing(target, &served, nullptr).compared, ElementsAre("t"));
   target.manifest.plan.shards = 2;
-  EXPECT_THAT(ChooseCrossing(target, &served, &served, 10).compared, ElementsAre("t"));
-  target.tables[0].rebuilt_in = 11;
-  EXPECT_THAT(ChooseCrossing(target, &served, nullptr, 10).whole, ElementsAre("t"));
+  EXPECT_THAT(ChooseCrossing(target, &served, &served).compared, ElementsAre("t"));
 }
 
 TEST(WorkOf, ThePartsHaveEachStripeOfEachShardOnce) {

@@ -120,7 +120,10 @@ Result<bool> Mirror::Step() {
     return true;
   }
 
-  SHEAF_ASSIGN(const CopyJob job, copy.copying ? Join(*source, copy) : Begin(*source, copy));
+  const Result<CopyJob> found_job = copy.copying ? Join(*source, copy) : Begin(*source, copy);
+  if (found_job.status().code() == Code::kConflict && !copy.copying && WasOvertaken(copy)) return false;
+  SHEAF_TRY(found_job.status());
+  const CopyJob& job = *found_job;
   const DraftRef& draft = job.copying.draft;
   if (const Status written = WriteParts(job); !written.ok()) {
     if (std::exchange(troubled_draft_, draft.id) != draft.id) troubles_ = 0;
@@ -132,6 +135,14 @@ Result<bool> Mirror::Step() {
   SHEAF_TRY(copy_->control().Commit({.draft = draft, .wait_for_routers = false}));
   last_target_ = job.target;
   return false;
+}
+
+bool Mirror::WasOvertaken(const WatchedModel& copy) {
+  const Result<WatchedModel> now = copy_->control().Watch({});
+  const auto number_of = [](const WatchedModel& model) {
+    return model.version ? model.version->manifest.number : 0;
+  };
+  return now.ok() && (now->copying || number_of(*now) != number_of(copy));
 }
 
 Result<WatchedVersion> Mirror::FindInSource(const WatchedModel& source, const VersionId& id) {
@@ -151,9 +162,10 @@ Result<CopyJob> Mirror::Begin(const WatchedModel& source, const WatchedModel& co
       SHEAF_ASSIGN(base, std::move(retained));
     }
   }
-  const Crossing crossing =
-      ChooseCrossing(target, copy.version ? &*copy.version : nullptr, base ? &*base : nullptr, since.number);
+  Crossing crossing =
+      ChooseCrossing(target, copy.version ? &*copy.version : nullptr, base ? &*base : nullptr);
   SHEAF_ASSIGN(PartCopier* const copier, CopierOf(0));
+  if (copy.version) SHEAF_TRY(copier->Sample(target, copy.version->manifest.number, crossing));
   SHEAF_ASSIGN(const auto counts, copier->Count(target, since, crossing.patched));
   BeginDraft request = DescribeCopy(source, copy, crossing, counts);
   request.min_copies = options_.min_copies;

@@ -59,6 +59,8 @@ class Mirror {
   Result<bool> Step();
   Result<CopyJob> Begin(const WatchedModel& source, const WatchedModel& copy);
   Result<CopyJob> Join(const WatchedModel& source, const WatchedModel& copy);
+  // Whether another mirror or publisher has got in first, which is no failure.
+  bool WasOvertaken(const WatchedModel& copy);
   Result<WatchedVersion> FindInSource(const WatchedModel& source, const VersionId& id);
   Status WriteParts(const CopyJob& job);
   Result<PartCopier*> CopierOf(size_t stream);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "writer/fetch_rows.h"
 #include "writer/table_changes.h"
 
 namespace sheaf {
@@ -50,6 +51,11 @@ Result<HeldVersion> PartCopier::Side::Locate() const {
   return HeldVersion{std::move(found.manifest), std::move(found.holders)};
 }
 
+Result<std::unique_ptr<Client>> PartCopier::Side::ConnectClient() const {
+  const PublisherOptions& options = link->options();
+  return ConnectForFetching(options.cluster, options.model, options.interrupted);
+}
+
 Result<std::unique_ptr<PartCopier>> PartCopier::Connect(const PublisherOptions& source,
                                                         const PublisherOptions& copy,
                                                         std::shared_ptr<SenderPool> pool, Moved& moved) {
@@ -72,7 +78,7 @@ Result<std::map<std::string, uint64_t>> PartCopier::Count(const WatchedVersion& 
   for (const std::string& name : tables) {
     const uint64_t own = RowsOnAShard(target.manifest, name);
     rows += own;
-    if (target.tables[target.manifest.FindTable(name).value_or(0)].rebuilt_in > base.number)
+    if (target.tables[target.manifest.FindTable(name).value_or(0)].replaced_in > base.number)
       rebuilt_rows += own;
   }
   const auto add = [&](const ScannedRows& reply) {
@@ -81,6 +87,41 @@ Result<std::map<std::string, uint64_t>> PartCopier::Count(const WatchedVersion& 
   };
   SHEAF_TRY(source_.scanner->Run(scans, rebuilt_rows, rows, add).Within("the source"));
   return counts;
+}
+
+Status PartCopier::Sample(const WatchedVersion& target, uint64_t served, Crossing& crossing) {
+  std::unique_ptr<Client> client;
+  for (std::string& name : std::exchange(crossing.compared, {})) {
+    uint64_t rows = 0;
+    uint64_t changed = 0;
+    const auto compare = [&](const ScannedRows& reply) -> Status {
+      const TableShape shape = EntryOf(target.manifest, name).shape;
+      const size_t row_bytes = shape.row_bytes();
+      FetchedRows own;
+      for (const RecordBatch& batch : reply.batches) {
+        moved_.bytes += batch.ids.size() + batch.rows.size();
+        SHEAF_TRY(FetchRows(*client->Snapshot(served), name, shape, IdsIn(batch.ids),
+                            copy_.link->options().interrupted, own));
+        for (size_t i = 0; i < batch.upserts(); ++i, ++rows) {
+          const bool is_same =
+              own.statuses[i] == RowStatus::kFound &&
+              std::memcmp(&own.rows[i * row_bytes], batch.rows.data() + i * row_bytes, row_bytes) == 0;
+          changed += is_same ? 0 : 1;
+        }
+      }
+      return {};
+    };
+    if (const std::optional<ScanTable> sample = SampleOf(target.manifest, name)) {
+      if (!client) {
+        SHEAF_ASSIGN(client, copy_.ConnectClient());
+      }
+      SHEAF_TRY(source_.Use(target));
+      const uint64_t to_sort = RowsOnAShard(target.manifest, name);
+      SHEAF_TRY(source_.scanner->Run({&*sample, 1}, to_sort, to_sort, compare));
+    }
+    (HasChangedEverywhere(changed, rows) ? crossing.whole : crossing.compared).push_back(std::move(name));
+  }
+  return {};
 }
 
 Status PartCopier::Copy(const CopyJob& job, uint32_t part) {
@@ -121,11 +162,7 @@ Status PartCopier::Compare(const CopyJob& job, const std::vector<std::string>& t
   if (!job.served) return Error(Code::kConflict, "the copy has lost the version to compare with");
   SHEAF_TRY(copy_.Use(*job.served));
   const PublisherOptions& options = source_.link->options();
-  SHEAF_ASSIGN(const auto client, Client::Connect({.cluster = options.cluster,
-                                                   .path = LookupPath::kDirect,
-                                                   .reports_traffic = false,
-                                                   .interrupted = options.interrupted,
-                                                   .model = options.model}));
+  SHEAF_ASSIGN(const auto client, source_.ConnectClient());
   const std::unique_ptr<Reader> snapshot = client->Snapshot(job.target.manifest.number);
   for (const std::string& name : tables) {
     const auto checksums_in = [&](Side& side) -> ChecksumScan {
@@ -134,10 +171,9 @@ Status PartCopier::Compare(const CopyJob& job, const std::vector<std::string>& t
       };
     };
     const TableEntry& table = EntryOf(job.target.manifest, name);
-    const TableEntry* old = nullptr;
-    if (job.served->manifest.FindTable(name)) old = &EntryOf(job.served->manifest, name);
-    SHEAF_ASSIGN(TableChanges changes, FindChanges(checksums_in(copy_), checksums_in(source_),
-                                                   std::max(table.rows, old != nullptr ? old->rows : 0)));
+    const uint64_t old_rows = EntryOf(job.served->manifest, name).rows;
+    SHEAF_ASSIGN(TableChanges changes,
+                 FindChanges(checksums_in(copy_), checksums_in(source_), std::max(table.rows, old_rows)));
     moved_.bytes += table.rows * sizeof(ServedRow);
     SHEAF_TRY(CopyChangedRows(*snapshot, table, changes, options.interrupted, [&](auto ids, ByteSpan rows) {
       moved_.bytes += ids.size_bytes() + rows.size();

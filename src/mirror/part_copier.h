@@ -42,6 +42,8 @@ class PartCopier {
   // How many records each table has in its difference from `base`.
   Result<std::map<std::string, uint64_t>> Count(const WatchedVersion& target, const VersionId& base,
                                                 const std::vector<std::string>& tables);
+  // Moves those of the compared tables that a sample shows to have changed everywhere to the whole ones.
+  Status Sample(const WatchedVersion& target, uint64_t served, Crossing& crossing);
   // Writes the part, and finishes it.
   Status Copy(const CopyJob& job, uint32_t part);
 
@@ -56,6 +58,7 @@ class PartCopier {
     Status Connect(const PublisherOptions& options);
     Status Use(const WatchedVersion& watched, const VersionId& since = {});
     Result<HeldVersion> Locate() const;
+    Result<std::unique_ptr<Client>> ConnectClient() const;
   };
 
   PartCopier(std::shared_ptr<SenderPool> pool, Moved& moved) : pool_(std::move(pool)), moved_(moved) {}

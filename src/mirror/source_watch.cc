@@ -34,8 +34,6 @@ void SourceWatch::Follow(bool follows) {
     WatchModel request{.job = job_, .keeps = keeps_};
     if (!std::exchange(hurries_, false) && follows && latest_)
       request.known = latest_->version->manifest.identity;
-    // It may be taken before the next answer comes.
-    if (latest_) request.keeps.insert(latest_->version->manifest.number);
     const Time asked_at = Now();
     lock.unlock();
     Result<WatchedModel> answer = control_->Watch(request);
@@ -55,7 +53,7 @@ void SourceWatch::Follow(bool follows) {
     if (!failure_.ok()) {
       changed_.wait_for(lock, kRetryPause, [this] { return stops_; });
     } else if (!follows) {
-      changed_.wait_for(lock, kControlHold, [this] { return stops_ || hurries_; });
+      changed_.wait_for(lock, kControlHold, [this] { return stops_ || hurries_ || keeps_ != request.keeps; });
     }
   }
 }
@@ -63,7 +61,6 @@ void SourceWatch::Follow(bool follows) {
 Result<std::shared_ptr<const WatchedModel>> SourceWatch::Take(uint64_t base, Time asked_after,
                                                               const std::function<bool()>& interrupted) {
   std::unique_lock lock(mutex_);
-  if (base != 0) keeps_.insert(base);
   while (asked_at_ <= asked_after) {
     hurries_ = latest_ != nullptr;
     changed_.notify_all();
@@ -72,6 +69,7 @@ Result<std::shared_ptr<const WatchedModel>> SourceWatch::Take(uint64_t base, Tim
   }
   keeps_ = {base, latest_ ? latest_->version->manifest.number : 0};
   keeps_.erase(0);
+  changed_.notify_all();
   SHEAF_TRY(failure_.Within("the source"));
   return latest_;
 }
@@ -79,6 +77,7 @@ Result<std::shared_ptr<const WatchedModel>> SourceWatch::Take(uint64_t base, Tim
 void SourceWatch::Keep(uint64_t number) {
   const std::lock_guard lock(mutex_);
   keeps_.insert(number);
+  changed_.notify_all();
 }
 
 void SourceWatch::AwaitOtherThan(const Uid& identity) {
@@ -97,7 +96,7 @@ void SourceWatch::Stop() {
 
 void SourceWatch::Release() {
   Stop();
-  if (failure_.ok()) std::ignore = control_->Watch({.job = job_, .ends_job = true});
+  if (failure_.ok()) std::ignore = control_->Watch({.job = job_});
 }
 
 void SourceWatch::NoteCopied(uint64_t number) {

@@ -27,7 +27,7 @@ class SourceWatch {
   // call to it has failed, that failure. With `asked_after`, the answer is to a call that left later.
   Result<std::shared_ptr<const WatchedModel>> Take(uint64_t base, Time asked_after,
                                                    const std::function<bool()>& interrupted);
-  // These too are kept until then.
+  // This too is kept until then. The leader hears of both when the version is replaced, within its grace.
   void Keep(uint64_t number);
   // Returns once the current version is another, or after about a second.
   void AwaitOtherThan(const Uid& identity);

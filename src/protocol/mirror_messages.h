@@ -20,18 +20,17 @@ struct WatchModel {
   std::string model = kDefaultModelName;
   uint64_t number = 0;  // of a version that has been current; 0 for the current one
   Uid known;            // while this is the current one, the answer waits for up to kControlHold
-  // If set, `keeps` and the answer's version stay as for a NoteReading, and the job's others are let go.
+  // If set, `keeps` stay as for a NoteReading, and the job's other versions are let go.
   Uid job;
   std::set<uint64_t> keeps;
-  bool ends_job = false;  // then none stays
-  SHEAF_FIELDS(model, number, known, job, keeps, ends_job)
+  SHEAF_FIELDS(model, number, known, job, keeps)
 };
 
 struct WatchedTable {
   Digest digest;
-  uint64_t rebuilt_in = 0;  // the last version that replaced it, unless a rollback has come since
+  uint64_t replaced_in = 0;  // as in TableRecord
   bool numbered = false;
-  SHEAF_FIELDS(digest, rebuilt_in, numbered)
+  SHEAF_FIELDS(digest, replaced_in, numbered)
 };
 
 struct WatchedVersion {
@@ -75,7 +74,7 @@ struct ClaimParts {
 };
 
 struct ClaimedParts {
-  std::vector<uint32_t> parts;  // that are missing, and were nobody's
+  std::vector<uint32_t> parts;  // that are missing, and were nobody's; none until the draft is open
   uint32_t missing = 0;         // 0 also if the draft has ended
   SHEAF_FIELDS(parts, missing)
 };

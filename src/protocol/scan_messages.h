@@ -15,6 +15,8 @@ namespace sheaf {
 
 inline constexpr uint16_t kScanTable = 210;  // ScanTable -> ScannedRows, or kNotFound
 
+inline constexpr size_t kScanChunkBytes = size_t{2} << 20;
+
 // The node keeps no cursor for the caller, so any holder of the same rows can send the next chunk.
 struct ScanTable {
   Uid version;

@@ -10,7 +10,6 @@ namespace sheaf {
 namespace {
 
 constexpr uint32_t kMaxScanBytes = uint32_t{8} << 20;
-constexpr size_t kWriterScanBytes = size_t{2} << 20;
 constexpr uint64_t kMostComparedRows = uint64_t{1} << 20;
 
 Result<ChangedKeys> ChangesBetween(const Copy& from, const Copy& to, const DiffCopies& request) {
@@ -55,13 +54,13 @@ std::optional<ScannedRows> CountDifferences(const Copy& wanted, const Copy& base
 std::optional<ScannedRows> ScanStripe(const Copy& wanted, const Copy* base, const ScanTable& request,
                                       ScanCursor cursor) {
   ScannedRows reply;
-  for (size_t bytes = 0; cursor.table < wanted.tables().size() && bytes < kWriterScanBytes / 2;) {
+  for (size_t bytes = 0; cursor.table < wanted.tables().size() && bytes < kScanChunkBytes / 2;) {
     const CopyTable& table = wanted.tables()[cursor.table];
     const Snapshot* old = base != nullptr ? base->FindSnapshot(table.name, table.row_bytes) : nullptr;
-    const uint64_t step = ScanCursor::StepFor(kWriterScanBytes, table.row_bytes);
+    const uint64_t step = ScanCursor::StepFor(kScanChunkBytes, table.row_bytes);
     cursor.content = ScanCursor::ContentOf(table.digest, old != nullptr ? old->digest() : Digest());
     cursor.position = std::max(cursor.position, step * ((request.stripe + cursor.table) % request.stripes));
-    ScanChunk piece = wanted.ScanPiece(cursor, kWriterScanBytes, base);
+    ScanChunk piece = wanted.ScanPiece(cursor, kScanChunkBytes, base);
     if (piece.damaged) return std::nullopt;
     for (RecordBatch& batch : piece.batches) {
       bytes += batch.ids.size() + batch.rows.size() + batch.deleted.size();
@@ -217,7 +216,7 @@ Result<ScannedRows> CopySource::ScanForWriter(const ShardStore& store, const Sca
   const Copy wanted = copy->Select({&request.table, 1});
   if (wanted.tables().empty()) return Error(Code::kUnknownTable, "unknown table ", request.table);
 
-  ScanChunk chunk = wanted.Scan(cursor, kWriterScanBytes);
+  ScanChunk chunk = wanted.Scan(cursor, kScanChunkBytes);
   if (chunk.damaged) return reads_.NoteDamaged(copy->key());
   ScannedRows reply{.digest = wanted.tables()[0].digest,
                     .records = {.table = request.table, .row_bytes = wanted.row_bytes(0)},

@@ -18,6 +18,15 @@ constexpr Duration kRetryPause = 200ms;
 
 }  // namespace
 
+Result<std::unique_ptr<Client>> ConnectForFetching(const std::string& cluster, const std::string& model,
+                                                   const std::function<bool()>& interrupted) {
+  return Client::Connect({.cluster = cluster,
+                          .path = LookupPath::kDirect,
+                          .reports_traffic = false,
+                          .interrupted = interrupted,
+                          .model = model});
+}
+
 size_t MostRowsToFetch(TableShape shape) {
   return std::min(kMaxFetchBytes / shape.row_bytes(), kMaxRequestIds);
 }

@@ -19,6 +19,10 @@ struct FetchedRows {
   std::vector<RowStatus> statuses;
 };
 
+// A client whose lookups sway no plan and no cache.
+Result<std::unique_ptr<Client>> ConnectForFetching(const std::string& cluster, const std::string& model,
+                                                   const std::function<bool()>& interrupted);
+
 // How many IDs one call may ask for.
 size_t MostRowsToFetch(TableShape shape);
 

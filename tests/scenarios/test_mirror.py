@@ -167,6 +167,17 @@ def test_after_its_base_has_retired_only_changed_rows_cross(regions: Regions) ->
     assert regions.moves() == (30, 3)
 
 
+def test_without_a_base_a_sample_shows_which_large_tables_to_send_whole(regions: Regions) -> None:
+    rows = np.random.default_rng(1).integers(0, 256, (40_000, 1024), np.uint8)
+    sheaf.publish(regions.copy.path, {"kept": rows, "new": rows}, model=regions.model)
+    few = rows.copy()
+    few[:4000] += 1  # the whole first chunk
+    most = rows + 1
+    most[::10] -= 1
+    sheaf.publish(regions.source.path, {"kept": few, "new": most}, model=regions.model)
+    assert regions.moves("--overwrite") == (4000 + 40_000, 0)
+
+
 def test_numbered_rows_stay_numbered(regions: Regions) -> None:
     rows = np.ones((10, 4), np.float32)
     sheaf.publish(regions.source.path, {"t": rows}, model=regions.model)

@@ -8,6 +8,7 @@
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
 #include "client/describe.h"
+#include "writer/fetch_rows.h"
 #include "writer/reading.h"
 
 namespace sheaf {
@@ -61,11 +62,7 @@ TableScanner::Options ScanOf(const HeldVersion& held, NodeProbe& probe, const Pu
 
 Result<Exported> ExportSince(const ExportFlags& flags, const HeldVersion& base, ScannedVersion version,
                              NodeProbe& probe, const Security& security, const PublisherOptions& user) {
-  SHEAF_ASSIGN(const auto client, Client::Connect({.cluster = flags.cluster,
-                                                   .path = LookupPath::kDirect,
-                                                   .reports_traffic = false,
-                                                   .interrupted = user.interrupted,
-                                                   .model = flags.model}));
+  SHEAF_ASSIGN(const auto client, ConnectForFetching(flags.cluster, flags.model, user.interrupted));
   TableScanner scanner(security, ScanOf(base, probe, user));
   Result<Exported> exported = ExportChanges(flags.out, {base.manifest, scanner}, version,
                                             *client->Snapshot(version.manifest.number), user);
