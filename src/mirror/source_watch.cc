@@ -53,7 +53,7 @@ void SourceWatch::Follow(bool follows) {
     if (!failure_.ok()) {
       changed_.wait_for(lock, kRetryPause, [this] { return stops_; });
     } else if (!follows) {
-      changed_.wait_for(lock, kControlHold, [this] { return stops_ || hurries_ || keeps_ != request.keeps; });
+      changed_.wait_for(lock, kControlHold, [&] { return stops_ || hurries_ || keeps_ != request.keeps; });
     }
   }
 }
