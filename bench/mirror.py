@@ -52,6 +52,11 @@ def capped(source: Cluster, bytes_per_s: int) -> Iterator[None]:
         tc("qdisc del dev lo root")
 
 
+def capped_bytes() -> int:
+    shown = subprocess.check_output(["tc", "-s", "class", "show", "dev", "lo"], text=True)
+    return int(re.findall(r"Sent (\d+)", shown)[0])
+
+
 @contextlib.contextmanager
 def far_mirrors(
     source: Cluster, count: int, round_trip_ms: float, *flags: object
@@ -104,6 +109,10 @@ def copy_whole(source: Cluster, copy: Cluster, options: argparse.Namespace) -> d
         far_mirrors(source, options.mirrors, options.round_trip_ms, *flags) as mirrors,
     ):
         began = time.monotonic()
+        samples = []
+        while any(mirror.poll() is None for mirror in mirrors):
+            samples.append((time.monotonic() - began, capped_bytes()))
+            time.sleep(0.1)
         moved = [json.loads(mirror.communicate()[0])["bytes"] for mirror in mirrors]
         seconds = time.monotonic() - began
     size = options.rows * (options.row_bytes + ID_BYTES)
@@ -111,6 +120,10 @@ def copy_whole(source: Cluster, copy: Cluster, options: argparse.Namespace) -> d
         "bytes": size,
         "moved": moved,
         "seconds": seconds,
+        "s_until_1_50_90_99_percent_had_crossed": [
+            round(next((at for at, sent in samples if sent >= share * samples[-1][1]), seconds), 1)
+            for share in (0.01, 0.5, 0.9, 0.99)
+        ],
         "share_of_link": size / seconds / options.link_mb_s / 1e6,
     }
 
@@ -188,7 +201,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     defaults = {
-        **{"rows": 8_000_000, "row-bytes": 256, "tables": 8, "delta-rows": 14_000, "deltas": 60},
+        **{
+            "rows": 8_000_000,
+            "row-bytes": 256,
+            "tables": 8,
+            "replicas": 3,
+            "delta-rows": 14_000,
+            "deltas": 60,
+        },
         **{
             "round-trip-ms": 70,
             "link-mb-s": 200,
@@ -212,7 +232,9 @@ def main() -> None:
         for cluster, shards in ((source, options.source_shards), (copy, options.copy_shards)):
             cluster.path.parent.mkdir(parents=True)
             stack.callback(cluster.remove)
-            cluster.up("--shards", shards, "--routers", 1, "--router-threads", 1)
+            cluster.up(
+                "--shards", shards, "--replicas", options.replicas, "--routers", 1, "--router-threads", 1
+            )
         sheaf.publish(source.path, tables)
         report = {"whole": copy_whole(source, copy, options)}
         if options.deltas:
