@@ -30,6 +30,9 @@ class IndexPage {
 
   // The page lacks the key's ID and has an unused entry.
   void Insert(uint64_t key, TagMask mask, SlotNumber slot) const;
+  // A short cut for most new keys. It does nothing unless the key's own bucket has room, was never passed,
+  // and lacks the key's tag.
+  bool InsertIfTagIsNew(uint64_t key, TagMask mask, SlotNumber slot) const;
   void Erase(Bucket::Entry entry) const;
 
   // Adds the page's slots to `slots`, but for those that a page of `kin`, which has as many buckets and this
@@ -56,6 +59,15 @@ class IndexPage {
 
   PageRef ref_;
 };
+
+inline bool IndexPage::InsertIfTagIsNew(uint64_t key, TagMask mask, SlotNumber slot) const {
+  Bucket* const bucket = ref_.Home(key);
+  const uint32_t unused = bucket->unused();
+  if (unused == 0 || bucket->WasPassed() || bucket->Matches(mask.TagOf(key), mask.bits()) != 0) return false;
+  bucket->Set(std::countr_zero(unused), mask.TagOf(key), slot);
+  ++counts().rows;
+  return true;
+}
 
 inline void IndexPage::Insert(uint64_t key, TagMask mask, SlotNumber slot) const {
   Bucket* bucket = ref_.Home(key);

@@ -63,9 +63,13 @@ Status IndexShare(const TableView& shared_view, KeyShare share, SlotNumber first
     for (const uint32_t i : std::span(lot).first(count))
       Prefetch<Cache::kFirst>(view.Page(keys[i]).Home(keys[i]));
     for (const uint32_t i : std::span(lot).first(count)) {
-      if (HasKey(view, keys[i])) return Repeated();
       const IndexPage page(view.Page(keys[i]));
-      page.full() ? left.push_back(first + i) : page.Insert(keys[i], view.mask, first + i);
+      if (page.full()) {
+        left.push_back(first + i);
+      } else if (!page.InsertIfTagIsNew(keys[i], view.mask, first + i)) {
+        if (HasKey(view, keys[i])) return Repeated();
+        page.Insert(keys[i], view.mask, first + i);
+      }
     }
   }
   return {};

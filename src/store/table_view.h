@@ -125,7 +125,7 @@ struct alignas(kCacheLineBytes) Bucket {
   // none looks like a flip in that sum. The word that keeps the parity has none.
   static constexpr uint16_t kCodeBits = 63;
   static uint16_t CodeOf(uint32_t word) { return WithEvenOnes(word ^ kEntries); }
-  static uint16_t WithEvenOnes(uint32_t five_bits) { return five_bits | (IsOdd(five_bits) ? 32 : 0); }
+  static uint16_t WithEvenOnes(uint32_t five_bits) { return five_bits | uint32_t{IsOdd(five_bits)} << 5; }
 
   [[gnu::always_inline]] bool HasSoundCode() const {
     auto four = std::bit_cast<std::array<uint64_t, 8>>(*this);  // Words at a time.
@@ -181,7 +181,8 @@ struct alignas(kCacheLineBytes) Bucket {
   void Change(uint16_t& word, uint16_t value) {
     const auto number =
         (reinterpret_cast<std::byte*>(&word) - reinterpret_cast<std::byte*>(this)) / sizeof word;
-    const uint16_t code = IsOdd(word ^ value) ? CodeOf(number) : 0;
+    // No branch, since it could not be predicted.
+    const uint16_t code = CodeOf(number) & -uint32_t{IsOdd(word ^ value)};
     labels.back() ^= word ^ value ^ code;
     word = value;
     places.back() ^= code;
