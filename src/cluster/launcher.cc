@@ -5,6 +5,7 @@
 
 #include <array>
 #include <csignal>
+#include <cstdlib>
 
 #include "base/file.h"
 #include "base/log.h"
@@ -45,6 +46,8 @@ Status Become(const LocalCluster& cluster, const LocalProcess& process, Fd pendi
                         cluster.ConfigPath(process.name)});
   }
   SHEAF_ASSIGN(const std::vector<std::string> arguments, PrepareEtcdMember(cluster, process));
+  // It has little to do, and Go's idle threads spin on processors that lookups want.
+  setenv("GOMAXPROCS", "2", /*overwrite=*/0);  // NOLINT(concurrency-mt-unsafe): the child has one thread
   return ExecProgram(arguments).Within("etcd comes in Debian's etcd-server package");
 }
 
