@@ -80,8 +80,8 @@ Status RunController(const ConfigFile& file) {
   SHEAF_ASSIGN(const std::unique_ptr<KvStore> etcd, ConnectToEtcd(etcd_options));
   options.check_etcd = [etcd_options] { return CheckEtcd(etcd_options); };
 
-  SHEAF_ASSIGN(const Security caller, Security::Load(node.credentials));
-  Reachability reachability(caller, Role::kController, {.name = node.name, .address = node.advertise});
+  Reachability reachability(security.AsClient(), Role::kController,
+                            {.name = node.name, .address = node.advertise});
   EventLoop loop("control");
   ControllerService service(loop, security, *etcd, std::move(options));
   service.AwaitArrival(reachability);

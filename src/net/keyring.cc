@@ -6,7 +6,6 @@
 #include <openssl/x509v3.h>
 
 #include <filesystem>
-#include <thread>
 #include <utility>
 
 #include "base/file.h"
@@ -16,10 +15,7 @@
 #include "base/log_hook.h"
 #include "base/memory_ledger.h"
 #include "base/metrics.h"
-#include "base/reserve.h"
-#include "base/start_thread.h"
 #include "base/status.h"
-#include "base/thread.h"
 #include "net/tls_stream.h"
 
 namespace sheaf {
@@ -282,20 +278,6 @@ Result<Grant> Verify(SSL_CTX* context, const Certificates& chain, const char* pu
   return Error(Code::kPermissionDenied, X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
 }
 
-Result<std::future<Result<PemTexts>>> StartReading(const Credentials& files) try {
-  // Shared for the reason in StartThread.
-  const auto read = std::make_shared<std::packaged_task<Result<PemTexts>()>>([files] {
-    NameThread("sheaf-keys");
-    const UseReserve reserve;
-    return PemTexts::Read(files);
-  });
-  std::future<Result<PemTexts>> texts = read->get_future();
-  StartThread([read] { (*read)(); }).detach();
-  return texts;
-} catch (const std::exception& error) {
-  return Error(Code::kNoSpace, "no thread to read the certificates: ", error.what());
-}
-
 void ExportEnds(const Keys& keys) {
   ExpiredCertificates().Add(0);
   GetGauge("sheaf_certificate_expiry_timestamp_seconds",
@@ -472,7 +454,7 @@ void Keyring::WarnOfExpiry(Time now) {
 std::optional<Status> Keyring::Look(const std::string& cluster_name, Time now) {
   Duration patience{};
   if (!reading_.valid()) {
-    SHEAF_ASSIGN(reading_, StartReading(files_));
+    SHEAF_ASSIGN(reading_, reader_.Start(files_));
     reading_since_ = now;
     patience = kReadPatience;
   }

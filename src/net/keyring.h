@@ -10,23 +10,12 @@
 #include <set>
 #include <string>
 
+#include "net/pem_reader.h"
 #include "net/revocations.h"
 #include "net/security.h"
 #include "net/verified_chains.h"
 
 namespace sheaf {
-
-// The text of the three files.
-struct PemTexts {
-  // It blocks for as long as their file system does.
-  static Result<PemTexts> Read(const Credentials& files);
-
-  std::string ca;
-  std::string cert;
-  std::string key;
-
-  uint64_t Checksum() const;
-};
 
 // When the first certificate in `pem` ends, by its own date.
 Result<int64_t> EndUnixSeconds(std::string_view pem);
@@ -86,9 +75,10 @@ class Keyring {
   const Role role_;
   std::atomic<Time> next_look_{};
   std::mutex look_mutex_;
-  std::future<Result<PemTexts>> reading_;  // guarded by look_mutex_
-  Time reading_since_;                     // guarded by look_mutex_
-  Time next_warning_;                      // guarded by look_mutex_
+  PemReader reader_{/*keeps_thread=*/role_ != Role::kClient};  // guarded by look_mutex_
+  std::future<Result<PemTexts>> reading_;                      // guarded by look_mutex_
+  Time reading_since_;                                         // guarded by look_mutex_
+  Time next_warning_;                                          // guarded by look_mutex_
   mutable std::mutex mutex_;
   std::shared_ptr<const Keys> current_;  // guarded by mutex_
   Status trouble_;                       // guarded by mutex_

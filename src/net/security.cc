@@ -42,6 +42,13 @@ Result<Security> Security::LoadForServer(const Credentials& credentials, Role ro
   return LoadAs(credentials, {.role = role, .name = std::move(name)});
 }
 
+Security Security::AsClient() const {
+  Security client({.cluster = {.name = identity().cluster().name}});
+  client.keyring_ = keyring_;
+  client.handshakes_ = handshakes_;
+  return client;
+}
+
 std::shared_ptr<const Keys> Security::keys() const { return keyring_ ? keyring_->current() : nullptr; }
 
 void Security::Refresh() const {

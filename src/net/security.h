@@ -46,6 +46,9 @@ class Security {
   // Plain text, with every right for every peer.
   static Security Insecure(Hello self = {}) { return Security(std::move(self)); }
 
+  // For a server's calls as a client would make them: the same certificates, and an identity of their own.
+  Security AsClient() const;
+
   LocalIdentity& identity() const { return *identity_; }
   const std::shared_ptr<Resolver>& resolver() const { return resolver_; }
   // Before any copy is made.

@@ -464,6 +464,15 @@ TEST_F(SecurityTest, AnAuthorityLastsAsLongAsItsLatestCertificate) {
   EXPECT_FALSE(lasts(AsShard(Of({"node"}, {"far off", "old"}))));
 }
 
+TEST_F(SecurityTest, AServerThatCallsAsAClientSharesItsCertificatesAndNotItsIdentity) {
+  const Security node = AsShard(Of({"node"}, {"ours"}));
+  const Security caller = node.AsClient();
+  EXPECT_EQ(caller.keys(), node.keys());
+  EXPECT_EQ(caller.identity().cluster().name, node.identity().cluster().name);
+  EXPECT_EQ(caller.identity().hello().role, Role::kClient);
+  EXPECT_EQ(node.identity().hello().role, Role::kShard);
+}
+
 TEST_F(SecurityTest, ARenewedAuthorityLeavesInWhatOnlyItsOldCertificateFits) {
   NameIssuersSerial("node", "ours");
   NameIssuersSerial("reader", "ours");

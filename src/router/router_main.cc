@@ -40,8 +40,7 @@ Status RunRouter(const ConfigFile& file) {
   constexpr int kOtherThreads = 8;
   mallopt(M_ARENA_MAX, (2 * engine.threads) + kOtherThreads);  // NOLINT(concurrency-mt-unsafe)
   const NodeInfo self{.name = node.name, .address = node.advertise, .zone = node.zone};
-  SHEAF_ASSIGN(const Security caller, Security::Load(node.credentials));
-  Reachability reachability(caller, Role::kRouter, self);
+  Reachability reachability(security.AsClient(), Role::kRouter, self);
   SHEAF_ASSIGN(const std::unique_ptr<Router> started, Router::Start(engine, security));
   Router& router = *started;
   // Clients come back as soon as the port opens, and their lookups would wait behind the handshakes.

@@ -78,8 +78,7 @@ Status RunShard(const ConfigFile& file) {
   };
 
   PrepareServerProcess();
-  SHEAF_ASSIGN(const Security guard_security, Security::Load(node.credentials));
-  AddressGuard guard(settings.node.self.info, guard_security);
+  AddressGuard guard(settings.node.self.info, security.AsClient());
   SHEAF_TRY(guard.Check());
   settings.reachability = &guard.reachability();
   settings.node.check_reached = std::bind_front(CheckReached, std::ref(guard.reachability()));
