@@ -81,8 +81,8 @@ check: env
 	$(IN_ENV) python -m tests.checker run build/check/operations --shards 10 --operations 3
 	$(IN_ENV) python -m tests.checker run build/check/split --split --duration-s 600 --disasters 1
 	$(IN_ENV) python -m tests.checker run build/check/lanes --whole-lanes --shards 4 --rollouts --duration-s 600 --disasters 1
-	$(IN_ENV) python -m tests.checker run build/check/rollouts --rollouts --sick --duration-s 600 --publish-pause-s 0.5
-	$(IN_ENV) python -m tests.checker run build/check/online --online --publishers 8 --duration-s 600 --publish-pause-s 0.5
+	$(IN_ENV) python -m tests.checker run build/check/rollouts --rollouts --erasures --sick --duration-s 600 --publish-pause-s 0.5
+	$(IN_ENV) python -m tests.checker run build/check/online --online --erasures --publishers 8 --duration-s 600 --publish-pause-s 0.5
 	$(IN_ENV) python -m tests.checker run build/check/drills --shards 10 --drills
 	$(IN_ENV) python -m tests.checker run build/check/faults --shards 10 --duration-s 3600 --faults 2000 --publishes 200 \
 	    --disasters 5

@@ -201,6 +201,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 |---|---|---|---|---|
 | [many-writers](many-writers.md) | 2027-01-10 | Deltas without a base all apply, and each writer names one after a rollback. | `src/control/writers.h` | Stands |
 | [two-copies](two-copies.md) | 2027-01-10 | A delta may ask for two copies or three, and each slow node has a budget of waiting. | `src/control/stragglers.h` | Stands |
+| [erasure](erasure.md) | 2027-01-10 | Every node has a model's whole list of erased IDs, in pages, and each seal applies it. | `src/control/erasure_rules.h` | Stands |
 | [a-way-back](a-way-back.md) | 2027-01-10 | Versions are kept by age or for a reader in spare room, and one table can go back alone. | `src/control/retention.h` | Stands |
 | [a-days-keys](a-days-keys.md) | 2027-01-10 | Old retry keys are in pages on the witnesses' disks. | `src/control/key_pages.h` | Stands |
 | [files-that-look-whole](files-that-look-whole.md) | 2027-01-07 | Which damaged inputs leave evidence, and which cannot be told from sound ones. | `src/input` | Stands |

@@ -71,6 +71,8 @@ struct TableSpec {
   bool rows_are_estimate = false;
 };
 
+using ErasedIds = std::map<std::string, std::vector<uint64_t>>;  // By table.
+
 struct PublishOptions {
   // Names the publish, so that repeating it never applies it twice. If empty, a random key is made.
   // The keys of the cluster's last 700,000 versions are remembered, and of each model's last 2,000.
@@ -122,6 +124,9 @@ struct PublishOptions {
   // A new shard count, for a publish that replaces every table. Spares take the new seats, no row is moved,
   // and the model keeps the count. It needs the admin right. 0 keeps the present one.
   uint32_t shards = 0;
+  // Erased in the same version, as by Erase but in this model alone. A draft whose parts come from an export
+  // needs that export's; PublishFolder finds them by itself.
+  ErasedIds erased;
 };
 
 struct RollbackOptions {
@@ -148,7 +153,24 @@ struct DraftInfo {
 
 struct Published {
   uint64_t version = 0;
-  bool repeated = false;  // An earlier attempt with the same key had already made this version.
+  bool repeated = false;     // An earlier attempt with the same key had already made this version.
+  uint64_t erased_rows = 0;  // Those that the version leaves out, because their IDs are erased.
+};
+
+struct EraseOptions {
+  ErasedIds ids;          // A model can have 4 million erased, over all its tables.
+  bool lift = false;      // Lets later versions have them again. It brings no row back.
+  bool lift_all = false;  // With `lift`: a table that is given no IDs stands for all of its erased ones.
+  std::string label;
+  uint32_t min_copies = 0;  // As in PublishOptions.
+};
+
+struct Erased {
+  std::string model;
+  uint64_t version = 0;            // The first without the IDs. 0 if the model has only held versions.
+  uint64_t rows = 0;               // How many of the IDs had one.
+  std::vector<uint64_t> retained;  // The versions that still have some of the rows, or could not be read.
+  std::vector<Erased> successors;  // The same for each model that descends from this one.
 };
 
 // A setting for all tables, with exceptions by name.
@@ -252,6 +274,9 @@ class Publisher {
   // From now on the model keeps one version for each period of `every`, until `span` after it was replaced:
   // at most 64, in room that no publish needs. A `span` of 0 ends that. It needs the admin right.
   virtual Status KeepVersions(std::chrono::seconds every, std::chrono::seconds span) = 0;
+  // Publishes a version without the IDs, in this model and in its successors. Every later version lacks them
+  // too, whatever it is made from. It needs the admin right, stops no other publish, and may be repeated.
+  virtual Result<Erased> Erase(const EraseOptions& options) = 0;
 };
 
 }  // namespace sheaf

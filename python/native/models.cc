@@ -1,5 +1,7 @@
 // What is done to models and versions without sending rows.
+#include <nanobind/stl/map.h>
 #include <nanobind/stl/set.h>
+#include <nanobind/stl/vector.h>
 
 #include "long_calls.h"
 #include "writer/control_link.h"
@@ -42,6 +44,25 @@ void Keep(const Target& target, int64_t every_s, int64_t for_s) {
   });
 }
 
+// For the model, and then for each successor.
+nb::list Erase(const Target& target, const std::map<std::string, Ids>& ids, bool lift, bool lift_all,
+               uint32_t min_copies) {
+  EraseOptions options{.lift = lift, .lift_all = lift_all, .min_copies = min_copies};
+  for (const auto& [table, own] : ids) options.ids[table].assign(own.data(), own.data() + own.size());
+  const PublisherOptions connection = OptionsFor(target);
+  const Erased erased = *RunWithoutGil([&]() -> Result<Erased> {
+    SHEAF_ASSIGN(const auto publisher, Publisher::Connect(connection));
+    return publisher->Erase(options);
+  });
+  nb::list outcomes;
+  const auto add = [&](const Erased& one) {
+    outcomes.append(nb::make_tuple(one.model, one.version, one.rows, one.retained));
+  };
+  add(erased);
+  for (const Erased& successor : erased.successors) add(successor);
+  return outcomes;
+}
+
 void Drop(const Target& target, bool force) {
   std::ignore =
       WithControl(target, [&](ControlClient& control) { return control.Drop(std::get<1>(target), force); });
@@ -65,6 +86,7 @@ void BindModels(nb::module_& module) {
   module.def("restore", Restore, nb::arg(), nb::arg(), nb::arg(), nb::arg().none(), nb::arg(), nb::arg());
   module.def("keep_versions", Keep);
   module.def("change_version", Change);
+  module.def("erase", Erase);
   module.def("drop_model", Drop);
   module.def("list_models", List);
 }

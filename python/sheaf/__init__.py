@@ -8,6 +8,7 @@ with sheaf.Client("cluster") as client:
 from sheaf._arrays import ElementType
 from sheaf._native import __version__
 from sheaf.client import Client, Jagged, LookupOptions, Pooled, Reader, TableInfo, VersionInfo
+from sheaf.erasure import Erased, erase, lift_erasure
 from sheaf.errors import (
     ConflictError,
     DeadlineExceededError,
@@ -48,6 +49,7 @@ __all__ = [
     "Draft",
     "Drop",
     "ElementType",
+    "Erased",
     "InvalidArgumentError",
     "Jagged",
     "LookupOptions",
@@ -77,7 +79,9 @@ __all__ = [
     "__version__",
     "discard",
     "drop_model",
+    "erase",
     "keep_versions",
+    "lift_erasure",
     "models",
     "pin",
     "promote",

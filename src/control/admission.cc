@@ -7,6 +7,7 @@
 #include "base/memory_ledger.h"
 #include "control/candidate.h"
 #include "control/copies.h"
+#include "control/erasure_rules.h"
 #include "control/holders.h"
 #include "control/hosts.h"
 #include "control/input_records.h"
@@ -131,6 +132,11 @@ Result<uint32_t> ShardsAskedFor(const Catalog& catalog, const BeginDraft& reques
 
 Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope& scope, DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
+  if (request.tables.empty() && request.erasures && !request.copy) {
+    const VersionRecord* current = catalog.Current(draft.model);
+    draft.plan = current != nullptr ? current->manifest.plan : Plan();
+    return {};
+  }
   if (request.tables.empty() && !request.copy)
     return Error(Code::kInvalidArgument, "a publish needs at least one table");
   for (const TableChange& change : request.tables) {
@@ -154,6 +160,7 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
     PatchWherePossible(catalog, draft);
 
   const VersionRecord* current = catalog.Current(draft.model);
+  if (!draft.terms.wholes.empty()) draft.source = current->manifest.identity;
   if (!ReplacesEverything(catalog, draft)) {
     draft.plan = current->manifest.plan;
     PlaceLikePredecessor(term, draft);
@@ -271,7 +278,7 @@ bool MustWaitFor(const Catalog& catalog, const DraftRecord& draft, const DraftRe
   if (draft.kind == DraftKind::kPromotion || other.hold) return false;
   // A rebuild with no base overwrites deltas, whatever its plan.
   if (other.state == DraftState::kWriting) {
-    return ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft) &&
+    return !draft.IsErasure() && ChangesPlan(catalog, other) && !ReplacesEverything(catalog, draft) &&
            !(other.overtakes_deltas && catalog.IsUpgraded() && OnlyPatches(draft));
   }
   // Such deltas may come without a gap, so only those that were there first are waited for.
@@ -481,6 +488,7 @@ Result<DraftRecord> PlanDraft(const Term& term, const BeginDraft& request, const
   draft.idle_timeout = request.idle_timeout;
   draft.min_copies = request.min_copies;
   draft.retire_early = request.retire_early;
+  SHEAF_TRY(PlanErasures(term.catalog, request, draft));
   if (request.kind == DraftKind::kPublish) {
     SHEAF_TRY(PlanPublish(term, request, scope, draft));
   } else if (Restores(request.kind)) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "control/copies.h"
+#include "control/erasure_rules.h"
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/recovery.h"
@@ -136,7 +137,8 @@ Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& dr
     composed.version.tables.push_back(table.record);
   }
   manifest.meta = draft.meta;
-  if (!std::ranges::all_of(tables, [&](const auto& table) { return IsRebuilt(draft, table.first); }))
+  if ((draft.IsErasure() && current != nullptr) ||
+      !std::ranges::all_of(tables, [&](const auto& table) { return IsRebuilt(draft, table.first); }))
     manifest.meta.insert(current->manifest.meta.begin(), current->manifest.meta.end());
   return composed;
 }
@@ -187,7 +189,9 @@ Result<Composition> ComposeFromSource(const Catalog& catalog, const DraftRecord&
   if (!draft.restored.empty()) return ComposeRestoredTables(catalog, draft);
   const VersionRecord& source = *catalog.FindVersion(draft.source);
   const uint64_t current = catalog.CurrentNumber(draft.model);
-  if (current > draft.began_at) {
+  // A rebalance has sent the rows of its source, and any other draft leaves out what has been erased since.
+  if (current > draft.began_at && (draft.kind == DraftKind::kRebalance ||
+                                   LastBeforeErasures(*catalog.Current(draft.model)) > draft.began_at)) {
     return Error(Code::kConflict, "version ", current, " was published after the base, version ",
                  draft.began_at);
   }
@@ -287,27 +291,38 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
   composed.version.manifest.held = draft.hold;
   composed.version.kind = draft.kind;
   SHEAF_TRY(ComposeSource(catalog, draft, composed.version.manifest));
+  ApplyErasures(catalog, draft, composed);
   SHEAF_TRY(composed.version.manifest.Validate());
   return composed;
 }
 
 Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
-                     const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate) {
+                     const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate,
+                     const LeftOut& left_out) {
   const Tables before = TablesOf(catalog.Current(draft.model));
   for (size_t i = 0; i < candidate.tables.size(); ++i) {
     TableEntry& entry = candidate.manifest.tables[i];
     SHEAF_ASSIGN(const Digest digest, WholeTable(candidate.manifest, i, shards));
     const bool changes = draft.kind == DraftKind::kPublish && draft.FindTable(entry.name) != nullptr;
-    if (!changes && digest != candidate.tables[i].digest) {
+    const auto erased = left_out.find(entry.name);
+    const bool is_known = erased == left_out.end() || erased->second;
+    Digest with_erased = digest;
+    if (erased != left_out.end()) with_erased += erased->second.value_or(Digest());
+    if (changes && !is_known &&
+        (draft.terms.wholes.contains(entry.name) || draft.terms.declared_rows.contains(entry.name))) {
+      return Error(Code::kUnavailable, "no live node of some shard has counted the erased rows of table ",
+                   entry.name, ": they have restarted");
+    }
+    if (!changes && is_known && with_erased != candidate.tables[i].digest) {
       return Error(Code::kCorrupt, "the nodes' rows of table ", entry.name,
                    " differ from those that were published");
     }
     const auto old = before.find(entry.name);
     if (changes) {
-      SHEAF_TRY(CheckWhole(draft, entry.name, digest));
+      SHEAF_TRY(CheckWhole(draft, entry.name, with_erased));
       SHEAF_TRY(CheckRowCount(draft, *draft.FindTable(entry.name),
-                              old == before.end() ? nullptr : &old->second.entry, digest.rows));
-      SHEAF_TRY(CheckNotEmptied(catalog, draft, entry.name, digest.rows));
+                              old == before.end() ? nullptr : &old->second.entry, with_erased.rows));
+      SHEAF_TRY(CheckNotEmptied(catalog, draft, entry.name, with_erased.rows));
     }
     entry.rows = digest.rows;
     candidate.tables[i].digest = digest;
@@ -352,7 +367,9 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
   const uint64_t number = catalog.next_number;
   candidate.manifest.number = number;
   candidate.manifest.model_serial = ModelSerialFor(catalog, draft);
-  if (draft.kind == DraftKind::kPublish || !draft.restored.empty())
+  const bool lost_rows =
+      draft.kind != DraftKind::kPublish && !HaveSameRows(*catalog.FindVersion(draft.source), candidate);
+  if (draft.kind == DraftKind::kPublish || !draft.restored.empty() || lost_rows)
     candidate.content = ContentOf(catalog, candidate);
   const Tables before = TablesOf(catalog.Current(draft.model));
   for (size_t i = 0; i < candidate.tables.size(); ++i) {
@@ -362,7 +379,7 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
     const TableRecord old = found != before.end() ? found->second.record : TableRecord();
     const bool written = draft.kind == DraftKind::kPublish && draft.FindTable(entry.name) != nullptr;
     const bool same = !written && found != before.end() && found->second.entry.shape == entry.shape &&
-                      old.digest == table.digest;
+                      (old.digest == table.digest || draft.kind == DraftKind::kPublish);
     table.changed_in = same ? old.changed_in : number;
     table.replaced_in = same || (written && !IsRebuilt(draft, entry.name)) ? old.replaced_in : number;
     if (written) DateRebuild(draft, *draft.FindTable(entry.name), old.input, table);

@@ -16,7 +16,11 @@ inline constexpr uint64_t kAnyBase = std::numeric_limits<uint64_t>::max();
 struct Composition {
   VersionRecord version;  // with no identity, number, holders or shard checksums
   Uid base;
+  std::map<std::string, TableFilter> filters;
 };
+
+// For each table that has a filter, the rows that it removed, if that is known.
+using LeftOut = std::map<std::string, std::optional<Digest>>;
 
 // Whether it only patches, and named no base. Such drafts never conflict with each other: each is sealed on
 // whichever version is current when its turn comes.
@@ -27,9 +31,11 @@ bool IsFreeDelta(const Catalog& catalog, const DraftRecord& draft);
 Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft);
 
 // Completes the candidate from the digests that its holders report, `shards[shard][table]`. kCorrupt unless
-// all lanes of a table agree, and every table that the draft does not change is what it was.
+// all lanes of a table agree, and every table that the draft does not change is what it was, less the rows
+// that are left out.
 Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
-                     const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate);
+                     const std::vector<std::vector<Digest>>& shards, VersionRecord& candidate,
+                     const LeftOut& left_out = {});
 
 // Checks the shards' digests against a proposed candidate, and fills in any checksums that were lost with
 // etcd.

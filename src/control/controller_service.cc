@@ -10,6 +10,7 @@
 #include "control/table_metrics.h"
 #include "net/vitals.h"
 #include "protocol/control_client.h"
+#include "protocol/erasure_messages.h"
 #include "protocol/leader_notice.h"
 #include "protocol/mirror_messages.h"
 
@@ -30,7 +31,7 @@ constexpr Duration kRollInterval = 1s;
 constexpr Duration kRollIntervalAtStart = 100ms;
 constexpr Duration kEtcdCheckInterval = 30s;
 
-constexpr std::array<std::pair<uint16_t, Rights>, 23> kRoutes = {{
+constexpr std::array<std::pair<uint16_t, Rights>, 24> kRoutes = {{
     {kHeartbeat, kNodeRight},
     {kRouterHeartbeat, kRouterRight},
     {kBeginDraft, kPublishRight},
@@ -54,6 +55,7 @@ constexpr std::array<std::pair<uint16_t, Rights>, 23> kRoutes = {{
     {kNoteReading, kAnyRight},
     {kWatchModel, kPublishRight},
     {kClaimParts, kPublishRight},
+    {kGetErasures, kPublishRight},
 }};
 
 int64_t UnixSeconds() { return std::chrono::system_clock::now().time_since_epoch() / 1s; }
@@ -91,7 +93,10 @@ ControllerService::ControllerService(EventLoop& loop, const Security& security, 
   for (const auto& [type, rights] : kRoutes) {
     server_->Handle(type, rights, [this, type = type](const Bytes& payload, const Responder& responder) {
       if (type == kBeginRebalance && (responder.rights() & kPublishRight) == 0)
-        return responder.Fail({Code::kPermissionDenied, "a rebalance needs the publish right too"});
+        return responder.Fail(
+            {Code::kPermissionDenied, "a rebalance or an erasure needs the publish right too"});
+      if (type == kGetErasures && (responder.rights() & kReadRight) == 0)
+        return responder.Fail({Code::kPermissionDenied, "the list of erased IDs needs the read right too"});
       if (type == kBeginDraft && (responder.rights() & kAdminRight) == 0 && AsksForRebalance(payload))
         return responder.Fail({Code::kPermissionDenied, "a rebalance, or its plan, needs the admin right"});
       if (type != kBeginDraft && type != kBeginRebalance) return Handle(type, payload, responder);

@@ -11,13 +11,20 @@ namespace sheaf {
 Status DraftCalls::OnBeginDraft(BeginDraft request, const Leader::Reply& reply) {
   if (NeedsAdmin(request)) {
     return Error(Code::kPermissionDenied,
-                 request.kind == DraftKind::kRebalance ? "a rebalance" : "a new shard count",
+                 request.kind == DraftKind::kRebalance ? "a rebalance"
+                 : request.shards != 0                 ? "a new shard count"
+                                                       : "an erasure",
                  " needs the admin right");
   }
-  return OnBegin(std::move(request), reply);
+  return OnBegin(request, reply);
 }
 
-Status DraftCalls::OnBegin(BeginDraft request, const Leader::Reply& reply) {
+Status DraftCalls::OnBeginAsAdmin(BeginDraft request, const Leader::Reply& reply) {
+  request.is_admins = true;
+  return OnBegin(request, reply);
+}
+
+Status DraftCalls::OnBegin(const BeginDraft& request, const Leader::Reply& reply) {
   SHEAF_TRY(state_.scope.Check(request.model));
   GuardDeltasAfterLostVersions(term_, proof_.outsiders());
   const Result<std::optional<DraftStatus>> begun = state_.publication->Begin(request, state_.scope);

@@ -11,7 +11,7 @@ class DraftCalls {
 
   // These return ok if they will answer. They need a cluster, and proof.
   Status OnBeginDraft(BeginDraft request, const Leader::Reply& reply);
-  Status OnBegin(BeginDraft request, const Leader::Reply& reply);
+  Status OnBeginAsAdmin(BeginDraft request, const Leader::Reply& reply);
   Status OnGetDraft(GetDraft request, const Leader::Reply& reply);
   Status OnFinishPart(FinishPart request, const Leader::Reply& reply);
   Status OnCommit(CommitDraft request, const Leader::Reply& reply);
@@ -21,6 +21,7 @@ class DraftCalls {
   void OnRefusedGet(ByteSpan payload);
 
  private:
+  Status OnBegin(const BeginDraft& request, const Leader::Reply& reply);
   Status Admit(const DraftRef& ref) const;
   // Answers with the draft's status once it has reached `phase` or a later one.
   Status AwaitPhase(DraftRef ref, DraftPhase phase, const Leader::Reply& reply);

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "control/erasure_rules.h"
 #include "control/fitness.h"
 #include "control/holders.h"
 #include "control/levels.h"
@@ -186,6 +187,7 @@ std::vector<VersionStatus> DescribeVersions(const Term& term) {
       status.kept_until_unix_s =
           *version.replaced_unix_s + catalog.Model(version.manifest.model).by_age.for_s;
     status.is_read = version.is_read;
+    status.erasures = version.erasures;
     status.retiring = !kept.contains(version.manifest.number);
     status.fewest_copies = LastingCopies(term, version, 0);
     for (uint32_t shard = 0; shard < version.holders.size(); ++shard) {
@@ -284,6 +286,7 @@ std::vector<std::string> FindWarnings(const Term& term, const RecoveryStatus& re
   if (std::optional<std::string> laggards = DescribeLaggards(term)) warnings.push_back(*std::move(laggards));
   if (std::optional<std::string> lost = term.key_pages.DescribeMissing(term))
     warnings.push_back(*std::move(lost));
+  std::ranges::move(DescribeLostErasures(term), std::back_inserter(warnings));
   AddTroubles(term, warnings);
   if (vacant > 0) {
     warnings.push_back(

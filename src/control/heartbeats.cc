@@ -35,6 +35,7 @@ Status Heartbeats::OnHeartbeat(Heartbeat heartbeat, const Leader::Reply& reply) 
     return {};
   }
   term_.key_pages.Take(term_, heartbeat);
+  term_.erasures.Take(heartbeat);
   SHEAF_ASSIGN(const bool believed, term_.fleet.OnHeartbeat(std::move(heartbeat)));
   const Fleet::Node& node = term_.fleet.nodes().at(name);
   const HeartbeatReply nothing_new{
@@ -101,7 +102,8 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
     answer.hold_after = state_.publication->hold_after();
     if (const std::optional<Heartbeat>& report = node->second.report) {
       const bool releases = report->hold_after != 0 && report->hold_after != answer.hold_after;
-      const bool moves_pages = term_.key_pages.Instruct(term_, *report, answer);
+      const bool moves_erased = term_.erasures.Instruct(term_, *report, answer);
+      const bool moves_pages = term_.key_pages.Instruct(term_, *report, answer) || moves_erased;
       const bool instructed = proof_.Instruct(*report, answer) || releases || moves_pages;
       // Until a restore has ended, its snapshots may yet be exchanged.
       const bool is_behind = term_.in_force && !term_.in_force->just_restored &&

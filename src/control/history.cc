@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/erasure_rules.h"
 #include "protocol/draft_messages.h"
 
 namespace sheaf {
@@ -68,6 +69,11 @@ void RecordDraftEnd(const Term& term, Catalog& catalog, const DraftRecord& draft
     if (std::ranges::any_of(draft.tables, Drops)) event.action = "drop";
     event.detail = DescribeTables(draft);
     if (draft.hold) event.detail += "; held";
+    if (draft.IsErasure() && draft.hold) event = {.who = draft.author, .model = draft.model};
+    if (const std::string erased = DescribeErasures(draft); !erased.empty()) {
+      event.action = draft.erasures.lifted > 0 ? "lift" : "erase";
+      event.detail = event.detail.empty() ? erased : Cat(erased, "; ", event.detail);
+    }
   } else if (draft.kind == DraftKind::kRebalance) {
     event.detail = Cat("onto ", draft.plan.shards, " shards");
   } else if (const VersionRecord* source = catalog.FindVersion(draft.source)) {

@@ -17,6 +17,7 @@
 #include "control/numbering.h"
 #include "control/retention.h"
 #include "control/witnesses.h"
+#include "protocol/erasure_messages.h"
 #include "protocol/restored_catalog.h"
 
 namespace sheaf {
@@ -149,7 +150,7 @@ class Leader::Impl {
       case kBeginDraft:
         return With(payload, drafts_, &DraftCalls::OnBeginDraft, reply);
       case kBeginRebalance:
-        return With(payload, drafts_, &DraftCalls::OnBegin, reply);
+        return With(payload, drafts_, &DraftCalls::OnBeginAsAdmin, reply);
       case kGetDraft:
         return With(payload, drafts_, &DraftCalls::OnGetDraft, reply);
       case kFinishPart:
@@ -180,6 +181,8 @@ class Leader::Impl {
         return With(payload, mirrors_, &MirrorCalls::OnWatch, reply);
       case kClaimParts:
         return With(payload, mirrors_, &MirrorCalls::OnClaim, reply);
+      case kGetErasures:
+        return With(payload, *this, &Impl::OnGetErasures, reply);
       case kGetHistory:
         reply(Encode(term_.in_force ? ListEvents(*term_.in_force, state_.scope) : EventList()));
         return {};
@@ -190,6 +193,21 @@ class Leader::Impl {
       default:
         return Error(Code::kInvalidArgument, "a controller takes no message of type ", type);
     }
+  }
+
+  Status OnGetErasures(GetErasures request, const Reply& reply) {
+    SHEAF_TRY(state_.scope.Check(request.model));
+    if (!term_.saved) return {Code::kNotLeader, state_.WhyNotReady()};
+    const ErasureBook& book = term_.erasures;
+    const Result<ErasuresReply> answer =
+        AnswerFor(term_.saved->Model(request.model).erased, book.pages(), request.page);
+    if (answer.ok()) {
+      reply(Encode(*answer));
+      return {};
+    }
+    if (book.IsAnyLost(term_, {request.page.value_or(0)}))
+      return {Code::kCorrupt, "no live node has the whole list of erased IDs"};
+    return {Code::kNotLeader, "the leader is reading the list of erased IDs from the nodes"};
   }
 
   // For readers whose seeds have all been replaced.
@@ -267,6 +285,7 @@ class Leader::Impl {
     MaintainHolders(term_);
     term_.replenisher.Step(term_);
     term_.key_pages.Tend(term_);
+    term_.erasures.Tend(term_);
     term_.readings.Expire(term_);
     retention_.Tick(term_);
     term_.reservations.Expire(term_);

@@ -146,6 +146,12 @@ std::vector<ModelStatus> ListModels(const Catalog& catalog) {
     models.push_back(current == nullptr ? ModelStatus{name}
                                         : ModelStatus{name, current->manifest.number, current->manifest.meta,
                                                       current->published_unix_s});
+    const ModelRecord& record = catalog.Model(name);
+    models.back().erasures = MarkOf(record.erased);
+    models.back().erased_ids = CountErased(record.erased);
+    for (const std::string& other : names) {
+      if (catalog.Model(other).serial == record.predecessor) models.back().predecessor = other;
+    }
   }
   return models;
 }
@@ -153,6 +159,9 @@ std::vector<ModelStatus> ListModels(const Catalog& catalog) {
 void Restrict(ClusterStatus& status, const ModelScope& scope) {
   if (!scope.Covers(kDefaultModelName)) status.version = 0;
   std::erase_if(status.models, [&](const ModelStatus& model) { return !scope.Covers(model.name); });
+  for (ModelStatus& model : status.models) {
+    if (!scope.Covers(model.predecessor)) model.predecessor.clear();
+  }
   std::erase_if(status.versions,
                 [&](const VersionStatus& version) { return !scope.Covers(version.manifest.model); });
   std::erase_if(status.drafts, [&](const DraftStatus& draft) { return !scope.Covers(draft.model); });

@@ -6,6 +6,7 @@
 
 #include "control/admission.h"
 #include "control/candidate.h"
+#include "control/erasure_rules.h"
 #include "control/grace.h"
 #include "control/history.h"
 #include "control/holders.h"
@@ -18,6 +19,7 @@
 #include "control/room.h"
 #include "control/served.h"
 #include "control/writers.h"
+#include "protocol/erasure_messages.h"
 
 namespace sheaf {
 namespace {
@@ -31,6 +33,7 @@ constexpr Duration kReservationGrace = 3s;
 constexpr Duration kFreeingTime = 1s;
 constexpr Duration kSenderlessLimit = 10s;
 constexpr Duration kRebalanceLimit = 1h;
+constexpr Duration kErasureLimit = 2min;
 // A caller that waits asks again several times a second.
 constexpr Duration kWaiterSilence = 30s;
 
@@ -169,6 +172,11 @@ Result<std::optional<DraftStatus>> Publication::Begin(const BeginDraft& request,
   std::optional<Obstacle> obstacle = FindObstacle(term_, draft);
   if (!obstacle && draft.kind == DraftKind::kPublish && rebalances_.contains(draft.model))
     obstacle = {"a rebalance is about to begin", true};
+  if (const std::optional<Obstacle> unready = FindErasureObstacle(term_, request, draft)) {
+    if (!obstacle) obstacle = unready;
+  } else if (request.dry_run || !obstacle) {
+    SHEAF_TRY(EditErasures(term_, request, draft));
+  }
   if (request.dry_run || obstacle) {
     DraftStatus status = Summarize(draft);
     if (request.dry_run && ListVersionsInTheWay(term_, draft).empty())
@@ -309,6 +317,7 @@ void Publication::Tick() {
 }
 
 Status Publication::Advance(DraftRecord& draft) {
+  SHEAF_TRY(CheckErasuresExist(term_, draft));
   return draft.state == DraftState::kWriting ? AdvanceWriting(draft) : AdvanceCandidate(draft);
 }
 
@@ -317,12 +326,27 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
   // A draft that can no longer be published ends now, so that its writers stop.
   SHEAF_TRY(Compose(term_.catalog, draft));
   SHEAF_TRY(CheckReservations(draft));
+  if (draft.commit_requested && draft.IsErasure() && term_.catalog.Current(draft.model) == nullptr)
+    return EraseWithoutVersion(draft);
   if (draft.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
   if (!draft.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {
     return Error(Code::kCancelled, "the draft was abandoned: no writer was heard from for ",
                  Seconds(draft.idle_timeout), " s");
   }
   return draft.kind == DraftKind::kRebalance && !progress.reserving ? AssignSenders(draft) : Status();
+}
+
+// A model with only held versions has none to take the rows from. Its outcome is marked as held, and
+// repeats the last number.
+Status Publication::EraseWithoutVersion(DraftRecord& draft) {
+  if (!HasTurn(draft) || !term_.erasures.AreDurable(term_, ErasedPagesOf(draft))) {
+    if (term_.now() - ProgressOf(draft).began < kErasureLimit) return {};
+    return Error(Code::kUnavailable, "too few nodes have stored the erased IDs");
+  }
+  PublishErasures(term_.catalog, draft);
+  draft.hold = true;
+  Close(term_, term_.catalog, draft, {.number = term_.catalog.stamp.published});
+  return {};
 }
 
 Status Publication::CheckReservations(DraftRecord& draft) {
@@ -432,6 +456,7 @@ Status Publication::StartSealing(DraftRecord& draft) {
   AssignNumber(catalog, draft, candidate);
   draft.candidate = std::move(candidate);
   draft.base = composed.base;
+  draft.erasures.filters = std::move(composed.filters);
   if (draft.ChangesOnlyLanes()) {
     draft.source = draft.base;
     draft.began_at = catalog.FindVersion(draft.base)->manifest.number;
@@ -517,11 +542,14 @@ Status Publication::Propose(DraftRecord& draft) {
   VersionRecord& candidate = *draft.candidate;
   SHEAF_ASSIGN(const Composition now, Compose(catalog, draft));
   draft.state = DraftState::kProposed;
-  if (now.base != draft.base || now.version.manifest.plan != candidate.manifest.plan)
+  if (now.base != draft.base || now.version.manifest.plan != candidate.manifest.plan ||
+      now.filters != draft.erasures.filters || now.version.erasures != candidate.erasures)
     return StartSealing(draft);
   SHEAF_ASSIGN(const auto digests, AgreedDigests(term_, candidate));
   SHEAF_TRY(CheckPatchedRows(term_, draft));
-  SHEAF_TRY(SettleDigests(catalog, draft, digests, candidate));
+  const LeftOut left_out = CollectLeftOut(term_, draft);
+  SHEAF_TRY(SettleDigests(catalog, draft, digests, candidate, left_out));
+  for (const auto& [name, rows] : left_out) draft.erasures.left_out += rows.value_or(Digest()).rows;
   AssignNumber(catalog, draft, candidate);
   catalog.stamp.proposed = std::max(catalog.stamp.proposed, catalog.next_number++);
   draft.proposed_in = catalog.stamp.revision.epoch;
@@ -530,6 +558,7 @@ Status Publication::Propose(DraftRecord& draft) {
 
 void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
+  PublishErasures(catalog, draft);
   ModelRecord& model = catalog.EditModel(draft.model);
   const uint32_t serial = draft.candidate->manifest.model_serial;
   if (std::exchange(model.serial, serial) != serial) {
@@ -569,6 +598,7 @@ void Publication::Publish(DraftRecord& draft) {
   DraftOutcome outcome;
   outcome.number = number;
   outcome.content = version.content;
+  outcome.left_out = draft.erasures.left_out;
   const bool changes_lanes = draft.ChangesOnlyLanes();
   Close(term_, catalog, draft, std::move(outcome));
   if (changes_lanes) SpreadLanes(version);

@@ -77,6 +77,7 @@ class Publication {
   // Each returns why the draft must be aborted, or else ok. Publish ends the draft.
   Status Advance(DraftRecord& draft);
   Status AdvanceWriting(DraftRecord& draft);
+  Status EraseWithoutVersion(DraftRecord& draft);
   Status CheckReservations(DraftRecord& draft);
   bool AwaitsRoom(DraftRecord& draft);
   Status AssignSenders(DraftRecord& draft);

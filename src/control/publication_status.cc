@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "control/candidate.h"
 #include "control/fitness.h"
 #include "control/holders.h"
 #include "control/hosts.h"
@@ -58,6 +59,7 @@ DraftStatus Publication::Summarize(const DraftRecord& draft) const {
   status.part_count = draft.part_count;
   status.idle_timeout = draft.idle_timeout;
   status.level = kHighestLevel;
+  status.brings_erasures = draft.erasures.mode.has_value();
   for (uint32_t part = 0; part < draft.part_count; ++part) {
     if (!draft.parts.contains(part)) status.missing_parts.push_back(part);
   }
@@ -111,6 +113,14 @@ Result<DraftStatus> Publication::Describe(const DraftRef& ref) const {
       }
     }
     if (const VersionRecord* current = saved.Current(draft.model)) status.current = current->manifest;
+    // A diff compares with the rows that it will be sealed on.
+    if (const VersionRecord* source = saved.FindVersion(draft.source);
+        source != nullptr && !draft.terms.wholes.empty()) {
+      const Result<Composition> composed = Compose(saved, draft);
+      const auto is_on_source = [](const auto& filter) { return filter.second.is_on_source; };
+      if (composed.ok() && std::ranges::any_of(composed->filters, is_on_source))
+        status.current = source->manifest;
+    }
     if (status.current) status.current->plan = status.current->plan.AsWritten();
     status.predecessor = draft.terms.predecessor;
     status.traffic = draft.traffic.value_or(saved.Model(draft.model).traffic);
@@ -174,6 +184,7 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.phase = aborted ? DraftPhase::kAborted : DraftPhase::kPublished;
   status.number = outcome.number;
   status.error = outcome.error;
+  status.left_out = outcome.left_out;
   if (!fully_copied_.contains(outcome.number)) status.warning = DescribeMissingCopies(term_, outcome.number);
   if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
   if (auto detail = AwaitRequirement(outcome.number, decided)) {

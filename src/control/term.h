@@ -9,6 +9,7 @@
 #include <set>
 
 #include "control/controller_roll.h"
+#include "control/erasure_book.h"
 #include "control/fleet.h"
 #include "control/headway.h"
 #include "control/key_pages.h"
@@ -33,6 +34,7 @@ struct Term {
   Replenisher replenisher;
   Reservations reservations;
   KeyPages key_pages;
+  ErasureBook erasures;
   Readings readings;
   Stragglers stragglers;
 

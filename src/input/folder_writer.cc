@@ -75,7 +75,7 @@ class ArrayWriter {
 
   // A table whose name a folder cannot have becomes named tensors, in files that `number` tells apart.
   Status Open(const fs::path& folder, const std::string& table, size_t number, const ArraySpec& array) {
-    const bool in_folder = CanNameTableFolder(table) && table != kSumsFile && table != kExportMetadata;
+    const bool in_folder = CanNameTableFolder(table) && table != kSumsFile && !IsExportRecord(table);
     const bool as_npy = in_folder && !array.type.npy.empty();
     name_ = in_folder ? Cat(table, "/", array.role) : Cat(number, "-", array.role);
     name_ += as_npy ? ".npy" : ".safetensors";
@@ -145,14 +145,15 @@ Status CheckReadsBack(const fs::path& folder, std::span<const TableEntry> tables
   return {};
 }
 
-// Returns its digest.
-Result<std::string> WriteMetadata(const fs::path& folder, const Metadata& meta) {
-  const std::string text = ExportMetadataText(meta);
-  SHEAF_TRY(WriteFile(folder / kExportMetadata, text));
-  SHEAF_TRY(SyncPath(folder / kExportMetadata));
+Status WriteRecord(const fs::path& folder, std::string_view name, const std::string& text, Made& made,
+                   Digests& digests) {
+  made.push_back(folder / name);
+  SHEAF_TRY(WriteFile(folder / name, text));
+  SHEAF_TRY(SyncPath(folder / name));
   FileDigest digest(EVP_sha256());
   digest.Add(text);
-  return digest.Hex();
+  digests[std::string(name)].digest = digest.Hex();
+  return {};
 }
 
 Status WriteTable(const fs::path& folder, const TableEntry& table, size_t number, const TableContent& content,
@@ -181,12 +182,13 @@ Status WriteTable(const fs::path& folder, const TableEntry& table, size_t number
   return deleted.Finish(digests);
 }
 
-Status WriteTables(const fs::path& folder, const Manifest& version, const TableOffer& offer, Made& made) {
+Status WriteTables(const fs::path& folder, const Manifest& version, const TableOffer& offer,
+                   const ErasedIds& erased, Made& made) {
   Digests digests;
-  if (!version.meta.empty()) {
-    made.push_back(folder / kExportMetadata);
-    SHEAF_ASSIGN(digests[std::string(kExportMetadata)].digest, WriteMetadata(folder, version.meta));
-  }
+  if (!version.meta.empty())
+    SHEAF_TRY(WriteRecord(folder, kExportMetadata, ExportMetadataText(version.meta), made, digests));
+  if (!erased.empty())
+    SHEAF_TRY(WriteRecord(folder, kExportErasures, ExportErasuresText(erased), made, digests));
   std::vector<TableEntry> written;
   bool is_delta = false;
   for (const TableEntry& table : version.tables) {
@@ -205,7 +207,8 @@ Status WriteTables(const fs::path& folder, const Manifest& version, const TableO
 
 }  // namespace
 
-Status WriteVersionFolder(const fs::path& folder, const Manifest& version, const TableOffer& offer) {
+Status WriteVersionFolder(const fs::path& folder, const Manifest& version, const TableOffer& offer,
+                          const ErasedIds& erased) {
   SHEAF_TRY(MakeFolders(folder));
   std::error_code error;
   // Of two exports into one folder, only one can make the marker.
@@ -215,7 +218,7 @@ Status WriteVersionFolder(const fs::path& folder, const Manifest& version, const
   }
   Status status = SyncPath(folder);
   Made made;
-  if (status.ok()) status = WriteTables(folder, version, offer, made);
+  if (status.ok()) status = WriteTables(folder, version, offer, erased, made);
   if (status.ok()) return {};
   bool is_gone = true;
   for (const fs::path& own : made | std::views::reverse) {

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "model/erasures.h"
 #include "model/manifest.h"
 
 namespace sheaf {
@@ -28,6 +29,6 @@ using TableOffer = std::function<Status(const TableEntry&, const TableSink&)>;
 // `folder` must be empty or absent. The files are synced, and are as export_format.h says. Until then a
 // marker keeps the folder from being published, and a failure removes what this wrote, and nothing else.
 Status WriteVersionFolder(const std::filesystem::path& folder, const Manifest& version,
-                          const TableOffer& offer);
+                          const TableOffer& offer, const ErasedIds& erased = {});
 
 }  // namespace sheaf

@@ -15,6 +15,7 @@
 #include "base/status.h"
 #include "input/file_watch.h"
 #include "input/one_save.h"
+#include "model/erasures.h"
 #include "model/model_name.h"
 #include "model/source_files.h"
 #include "sheaf/table.h"
@@ -71,6 +72,7 @@ struct Input {
   OneSaveCheck one_save;  // For readers that add one table at a time.
   // A sentence for each thing that lay beside the tables and was not read.
   std::vector<std::string> passed_over;
+  std::optional<ErasureEdit> erasures;  // Those of an export or a mirror, which take effect with the rows.
 };
 
 // Fails if the input contradicts itself, or if its files are still being written.

@@ -169,7 +169,7 @@ bool CannotBeData(const fs::path& entry, bool is_folder) {
 
 bool IsByProduct(const fs::path& entry, bool is_folder) {
   if (is_folder) return NameMatches(entry, {".cache", ".hydra", "_logs"});
-  return entry.filename() == kExportMetadata || IsNotesOrCode(entry) || IsTrainersState(entry) ||
+  return IsExportRecord(entry.filename().native()) || IsNotesOrCode(entry) || IsTrainersState(entry) ||
          IsSettings(entry);
 }
 

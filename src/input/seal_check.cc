@@ -206,7 +206,7 @@ Status CheckNotLost(const fs::path& record, const fs::path& file, const std::set
   const bool is_spare = ChoosesParts(file)
                             ? NamesRecord(skip, file.filename())
                             : CannotBeData(file, false) || MatchesAny(skip, file.filename()) ||
-                                  (IsByProduct(file, false) && file.filename() != kExportMetadata);
+                                  (IsByProduct(file, false) && !IsExportRecord(file.filename().native()));
   if (is_spare) return {};
   return Error(Code::kInvalidArgument, NormalPath(file), " is missing, though ", record, " has its checksum");
 }

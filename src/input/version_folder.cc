@@ -45,6 +45,7 @@ class TableFinder {
     if (options_.only.size() == 1 && !IsPattern(*options_.only.begin()) && IsOneTable(*options_.only.begin()))
       return OneTable(*options_.only.begin());
     SHEAF_TRY(TakeMetadata());
+    SHEAF_TRY(TakeErasures());
     TakeSkipped();
     SHEAF_TRY(CheckAllFilesPresent(listing_.files, options_.skip));
     const auto is_read = ReadsTorch() ? IsTorchCheckpointFile : IsCheckpointFile;
@@ -85,6 +86,7 @@ class TableFinder {
   }
 
   const Metadata& meta() const { return meta_; }
+  const ErasedIds& erased() const { return erased_; }
 
  private:
   Status List() {
@@ -122,6 +124,14 @@ class TableFinder {
     } else {
       listing_.not_data.push_back(file);
     }
+    return {};
+  }
+
+  Status TakeErasures() {
+    const fs::path file = path_ / kExportErasures;
+    if (std::erase(listing_.by_products, file) == 0 || bystanders_.Skips(file)) return {};
+    SHEAF_TRY(watch_.AddFile(file));
+    SHEAF_ASSIGN(erased_, ReadExportErasures(file));
     return {};
   }
 
@@ -264,6 +274,7 @@ class TableFinder {
   std::map<std::string, std::set<std::string>> names_;  // By source; empty if every table is chosen.
   PartsByTable tables_;
   Metadata meta_;
+  ErasedIds erased_;
 };
 
 Status CheckNamedTablesExist(const fs::path& path, const PartsByTable& found, const FolderOptions& options) {
@@ -544,6 +555,17 @@ Status CheckLostNothing(const fs::path& path, const PartsByTable& found, const R
   return options.only.empty() ? CheckNoneHasGone(all, path, sums.seals, options.skip) : Status();
 }
 
+// A choice of an export's tables brings only their erased IDs, under the names that it gives them.
+std::optional<ErasureEdit> ErasuresFor(const PartsByTable& found, const ErasedIds& exported,
+                                       const FolderOptions& options) {
+  ErasedIds ids = options.only.empty() ? exported : ErasedIds();
+  for (const auto& [name, table] : found) {
+    if (const auto own = exported.find(table.source); own != exported.end())
+      ids.try_emplace(name, own->second);
+  }
+  return ids.empty() ? std::nullopt : std::optional(ErasureEdit{.ids = std::move(ids)});
+}
+
 Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& options, Bystanders& bystanders,
                                  Input& input) {
   TableFinder finder(path, options, input.watch, bystanders);
@@ -565,6 +587,7 @@ Result<PartsByTable> ReadHeaders(const fs::path& path, const FolderOptions& opti
   SHEAF_TRY(CheckScalesHaveIds(input.tables));
   SHEAF_TRY(ConvertInput(options.casts, options.check_finite, Sources::kOnAnyThread, input));
   if (!options.delta || IsExportOfChanges(found)) input.meta = finder.meta();
+  input.erasures = ErasuresFor(found, finder.erased(), options);
   for (const auto& [name, table] : found) input.is_export |= IsExported(table, {});
   return found;
 }

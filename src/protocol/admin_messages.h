@@ -146,8 +146,9 @@ struct VersionStatus {
   uint64_t promoted_as = 0;
   std::optional<int64_t> kept_until_unix_s;  // if it is kept by its age
   bool is_read = false;                      // by an export or a verification
+  uint64_t erasures = 0;                     // as in VersionRecord
   SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, fewest_copies, parked_copies, retiring,
-               current, pinned, promoted_as, kept_until_unix_s, is_read)
+               current, pinned, promoted_as, kept_until_unix_s, is_read, erasures)
 };
 
 struct ModelStatus {
@@ -155,7 +156,10 @@ struct ModelStatus {
   uint64_t version = 0;  // the current one; 0 if it has only held versions
   Metadata meta;         // that version's
   int64_t published_unix_s = 0;
-  SHEAF_FIELDS(name, version, meta, published_unix_s)
+  uint64_t erasures = 0;  // the mark of its list of erased IDs
+  uint64_t erased_ids = 0;
+  std::string predecessor;  // that its first version took after, if that is still there
+  SHEAF_FIELDS(name, version, meta, published_unix_s, erasures, erased_ids, predecessor)
 
   bool operator==(const ModelStatus&) const = default;
 };

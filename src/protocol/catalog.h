@@ -14,6 +14,7 @@
 
 #include "base/codec.h"
 #include "base/number_set.h"
+#include "model/erasures.h"
 #include "model/identity.h"
 #include "model/read_messages.h"
 #include "model/records.h"
@@ -97,7 +98,8 @@ struct TableRecord {
   bool overtook = false;     // `changed_in` withdrew changes that were made after its own base
   InputRecord input;
   uint64_t withdrawn_in = 0;  // the last version for which `rolled_back` or `overtook` was set
-  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook, input, withdrawn_in)
+  uint64_t erasures = 0;  // the mark of the erased IDs that it lacks; erasing leaves `changed_in` as it is
+  SHEAF_FIELDS(digest, changed_in, ids, rolled_back, replaced_in, overtook, input, withdrawn_in, erasures)
 };
 
 enum class DraftKind : uint8_t {
@@ -136,12 +138,19 @@ struct VersionRecord {
   std::optional<int64_t> replaced_unix_s;  // if it is kept by its age, which counts from then
   bool is_read = false;                    // control/readings.h
   bool sets_shards = false;                // for a held version, likewise its draft's
+  uint64_t erasures = 0;                   // the mark of the list of erased IDs that it was built with
+  uint64_t follows = 0;                    // see LastBeforeErasures
   SHEAF_FIELDS(manifest, kind, content, published_unix_s, tables, shard_checksums, holders, released, pinned,
-               promoted_as, lanes, traffic, replaced_unix_s, is_read, sets_shards)
+               promoted_as, lanes, traffic, replaced_unix_s, is_read, sets_shards, erasures, follows)
 
   // Nothing if there is none yet, or this copy of the catalog lacks it.
   std::optional<uint64_t> ChecksumOf(uint32_t shard) const;
 };
+
+// The version's own number or, for an erasure, that of the last version before it that was none.
+inline uint64_t LastBeforeErasures(const VersionRecord& version) {
+  return version.follows != 0 ? version.follows : version.manifest.number;
+}
 
 // Null if there is no version, or it has no such table.
 const TableEntry* FindTableIn(const VersionRecord* version, std::string_view name);
@@ -226,6 +235,27 @@ struct CopyTerms {
   SHEAF_FIELDS(source, checksum, since, compared)
 };
 
+// How the nodes leave the erased rows out of one table of a candidate.
+struct TableFilter {
+  ErasedTable erased;
+  bool base_is_clean = false;  // only the draft's own rows can have those IDs
+  bool is_on_source = false;   // the table is patched on the draft's `source`, and not on its `base`
+  SHEAF_FIELDS(erased, base_is_clean, is_on_source)
+
+  bool operator==(const TableFilter&) const = default;
+};
+
+// control/erasure_rules.h
+struct DraftErasures {
+  std::optional<ErasureMode> mode;  // if it edits the model's list
+  std::optional<ErasedList> list;   // the model's once it is published, if it edits or inherits one
+  uint64_t added = 0;               // IDs
+  uint64_t lifted = 0;
+  std::map<std::string, TableFilter> filters;  // for the candidate; other tables need none
+  uint64_t left_out = 0;                       // its rows that they removed, once it has its number
+  SHEAF_FIELDS(mode, list, added, lifted, filters, left_out)
+};
+
 //   kWriting ──► kSealing ──► kProposed ──► published ──► retired
 //       └───────────┴─────────────┴──► aborted
 enum class DraftState : uint8_t {
@@ -249,7 +279,7 @@ struct DraftRecord {
   DraftKind kind = DraftKind::kPublish;
   DraftState state = DraftState::kWriting;
   uint64_t began_at = 0;  // the draft fails if a table that it touches has changed since this version
-  Uid source;             // a rollback's or rebalance's; it stays retained while the draft is open
+  Uid source;             // a rollback's, rebalance's or diff's; it stays retained while the draft is open
   bool allow_shrink = false;
   Duration idle_timeout{};
 
@@ -300,13 +330,15 @@ struct DraftRecord {
   uint64_t unsent_in = 0;  // if not 0, the pages showed then that its delta had never been published
   std::optional<CopyTerms> copy;
   bool sets_shards = false;  // it is a publish that asked for its plan's shard count
+  DraftErasures erasures;
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
                hopeless_for, terms, author, model, hold, meta, overtakes_deltas, asked, commit_requested,
                sets_meta, lanes, traffic, is_rerun, disputed_part, writer, min_copies, retire_early,
-               room_round, restored, is_writer_named, unsent_in, copy, sets_shards)
+               room_round, restored, is_writer_named, unsent_in, copy, sets_shards, erasures)
 
   const DraftTable* FindTable(std::string_view name) const;
+  bool IsErasure() const { return erasures.mode && tables.empty(); }
   // Whether it is a rebalance that adds or removes whole lanes, and so has no parts (control/lane_change.h).
   bool ChangesOnlyLanes() const { return kind == DraftKind::kRebalance && part_count == 0; }
 };
@@ -325,7 +357,9 @@ struct DraftOutcome {
   std::string model = kDefaultModelName;
   bool held = false;
   bool model_dropped = false;  // since; so its key names it no longer
-  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt, model, held, model_dropped)
+  uint64_t left_out = 0;       // rows with erased IDs
+  SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt, model, held, model_dropped,
+               left_out)
 };
 
 struct SentTables {
@@ -440,8 +474,9 @@ struct ModelRecord {
   std::vector<KnownWriter> writers;     // by their last publishes
   KeepByAge by_age;
   bool whole_lanes = false;  // of `fixed_lanes`
+  ErasedList erased;
   SHEAF_FIELDS(serial, shard_count, fixed_lanes, traffic, dropped_in, drops_forgotten_in, served, recent,
-               meta_changed_in, first, predecessor, forgotten_ns, writers, by_age, whole_lanes)
+               meta_changed_in, first, predecessor, forgotten_ns, writers, by_age, whole_lanes, erased)
 };
 
 // A change that someone made, for `sheaf history`.
@@ -533,7 +568,7 @@ struct Catalog {
                default_model.recent, default_model.meta_changed_in, cancelled_keys, resumed_at, least_epoch,
                commands, command_count, skipped_from, skipped_to, awaited_founding, ancestors, just_restored,
                skipped_earlier, reservations, spent_keys, default_model.forgotten_ns, default_model.writers,
-               default_model.by_age, paged_keys, default_model.whole_lanes)
+               default_model.by_age, paged_keys, default_model.whole_lanes, default_model.erased)
 
   // The numbers that recent cold starts and accepted losses passed over. A lost history may have given them.
   NumberSet Skipped() const;

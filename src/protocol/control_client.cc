@@ -9,6 +9,7 @@
 #include "config/cluster_config.h"
 #include "net/resolver.h"
 #include "net/rpc_client.h"
+#include "protocol/erasure_messages.h"
 #include "protocol/restored_catalog.h"
 
 namespace sheaf {
@@ -173,15 +174,22 @@ Status ControlClient::Report(const DraftStatus& status) const {
 Result<DraftStatus> ControlClient::Begin(BeginDraft request) {
   NameAttempt(request);
   request.model = options_.model;
-  const bool needs_admin = NeedsAdmin(request);
+  if (request.erasures && request.erasures->salt.empty()) request.erasures->salt = Uid::New();
+  bool needs_admin = NeedsAdmin(request);
+  const auto begin = [&] {
+    Result<DraftStatus> status = Call<DraftStatus>(needs_admin ? kBeginRebalance : kBeginDraft, request);
+    // Only the leader knows whether an input's erased IDs are news.
+    if (status.status().code() != Code::kPermissionDenied || needs_admin || !request.erasures) return status;
+    Result<DraftStatus> as_admin = Call<DraftStatus>(kBeginRebalance, request);
+    needs_admin = as_admin.status().code() != Code::kPermissionDenied;
+    return needs_admin ? as_admin : status;
+  };
   Time give_up = Now() + options_.patience;
   Time report_at = Now() + kControlHold;
   DraftRef begun;
   while (true) {
     // Beginning again would replace a draft that was refused meanwhile, and hide the refusal.
-    SHEAF_ASSIGN(DraftStatus status,
-                 begun.id.empty() ? Call<DraftStatus>(needs_admin ? kBeginRebalance : kBeginDraft, request)
-                                  : Get(begun));
+    SHEAF_ASSIGN(DraftStatus status, begun.id.empty() ? begin() : Get(begun));
     if (status.phase == DraftPhase::kAborted) return status.error;
     if (const std::string_view option = OptionThatNeedsUpgrade(request);
         !option.empty() && !HasEnded(status) && status.level == 0) {
@@ -249,7 +257,7 @@ Result<DraftStatus> ControlClient::AwaitPhase(uint16_t type, const Request& requ
   }
 }
 
-Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
+Result<uint64_t> ControlClient::Commit(const CommitDraft& request, DraftStatus* outcome) {
   // This finds the leader, and pins the draft: once it is aborted, its key may name another.
   const Result<DraftStatus> found = Get(request.draft);
   if (!found.ok()) {
@@ -263,6 +271,11 @@ Result<uint64_t> ControlClient::Commit(const CommitDraft& request) {
       kCommitDraft, pinned, request.wait_for_routers ? DraftPhase::kPublished : DraftPhase::kWarming);
   if (ended.ok() && !ended->warning.empty() && options_.progress)
     options_.progress({.phase = ended->phase, .detail = ended->warning});
+  if (ended.ok() && outcome != nullptr) {
+    *outcome = *ended;
+  } else if (ended.ok() && ended->left_out > 0 && options_.progress) {
+    options_.progress({.phase = ended->phase, .detail = DescribeLeftOut(ended->number, ended->left_out)});
+  }
   if (ended.ok())
     return ended->phase == DraftPhase::kAborted ? Result<uint64_t>(ended->error) : ended->number;
   // A refusal settles the matter only if no earlier attempt can have been accepted.
@@ -295,7 +308,8 @@ Result<DraftStatus> ControlClient::Cancel(const DraftRef& draft, Uid attempt, Ti
   return ended;
 }
 
-Result<uint64_t> ControlClient::BeginAndCommit(BeginDraft request, bool wait_for_routers) {
+Result<uint64_t> ControlClient::BeginAndCommit(BeginDraft request, bool wait_for_routers,
+                                               DraftStatus* outcome) {
   NameAttempt(request);
   const Result<DraftStatus> draft = Begin(request);
   if (options_.interrupted && options_.interrupted()) {
@@ -304,7 +318,7 @@ Result<uint64_t> ControlClient::BeginAndCommit(BeginDraft request, bool wait_for
     return ended.phase == DraftPhase::kAborted ? Result<uint64_t>(ended.error) : ended.number;
   }
   SHEAF_TRY(draft.status());
-  return Commit({{draft->id, draft->key}, wait_for_routers});
+  return Commit({{draft->id, draft->key}, wait_for_routers}, outcome);
 }
 
 Result<ClusterStatus> ControlClient::GetStatus() { return Call<ClusterStatus>(kGetStatus, Empty()); }
@@ -337,6 +351,10 @@ Result<WatchedModel> ControlClient::Watch(WatchModel request) {
 
 Result<ClaimedParts> ControlClient::Claim(const ClaimParts& request) {
   return Call<ClaimedParts>(kClaimParts, request);
+}
+
+Result<ErasuresReply> ControlClient::GetErased(std::optional<uint64_t> page) {
+  return Call<ErasuresReply>(kGetErasures, GetErasures{.model = options_.model, .page = page});
 }
 
 Status ControlClient::Reserve(const ReserveStop& request) {

@@ -13,6 +13,7 @@
 namespace sheaf {
 
 struct ClusterConfig;
+struct ErasuresReply;
 
 struct ControlClientOptions {
   // How long a call keeps looking for a leader, and how long Begin waits for a draft that is not queued.
@@ -61,14 +62,16 @@ class ControlClient {
 
   // Waits for the outcome and returns the version's number. kUnknownOutcome means that the control plane
   // could not say, and a retry with the same key is safe. After any other error the draft was not published.
-  Result<uint64_t> Commit(const CommitDraft& request);
+  // `outcome` gets the last status. Without it, `progress` is told of any rows that were left out.
+  Result<uint64_t> Commit(const CommitDraft& request, DraftStatus* outcome = nullptr);
 
   // Waits for the outcome: kAborted, or kPublished if it was too late. Without an id, it ends every attempt
   // with the key that has reached the leader, or else only the call to Begin that had this `attempt`.
   Result<DraftStatus> Cancel(const DraftRef& draft, Uid attempt = {}, Ticket before = {});
 
   // Begin, then Commit, for a draft that needs no rows from the caller: any but a publish of rows.
-  Result<uint64_t> BeginAndCommit(BeginDraft request, bool wait_for_routers = true);
+  Result<uint64_t> BeginAndCommit(BeginDraft request, bool wait_for_routers = true,
+                                  DraftStatus* outcome = nullptr);
 
   Result<ClusterStatus> GetStatus();
   // For a command that has been confirmed. It fails only with kUnknownOutcome, since other codes would say
@@ -79,6 +82,8 @@ class ControlClient {
   Status Note(const NoteReading& request);
   Result<WatchedModel> Watch(WatchModel request);
   Result<ClaimedParts> Claim(const ClaimParts& request);
+  // For an ErasureReader.
+  Result<ErasuresReply> GetErased(std::optional<uint64_t> page);
 
   // Commands. After kUnknownOutcome one may take effect, until a later one on the same subject has. After any
   // other error it never will.

@@ -16,10 +16,16 @@ uint64_t InputChecksum(std::span<const TableTally> sent) {
 
 std::string_view OptionThatNeedsUpgrade(const BeginDraft& request) {
   if (!request.restored.empty()) return "a rollback of single tables";
+  if (request.erasures && !request.erasures->ids.empty()) return "erasing IDs";
   if (request.whole_lanes) return "whole lanes";
   if (request.copy) return "a mirror";
   if (request.kind == DraftKind::kPublish && request.shards != 0) return "a publish with --shards";
   return request.min_copies == 3 ? "a publish with --min-copies 3" : "";
+}
+
+std::string DescribeLeftOut(uint64_t version, uint64_t rows) {
+  return Cat("version ", version, " leaves out ", rows,
+             rows == 1 ? " row whose ID is" : " rows whose IDs are", " erased");
 }
 
 std::string_view DraftKindName(DraftKind kind) {

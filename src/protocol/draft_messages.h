@@ -26,7 +26,7 @@ inline constexpr uint16_t kFinishPart = 112;   // FinishPart -> DraftStatus; the
 inline constexpr uint16_t kCommitDraft = 113;  // CommitDraft -> DraftStatus
 inline constexpr uint16_t kCancelDraft = 114;  // CancelDraft -> DraftStatus
 // This needs the admin right.
-inline constexpr uint16_t kBeginRebalance = 115;  // BeginDraft -> DraftStatus
+inline constexpr uint16_t kBeginRebalance = 115;  // BeginDraft -> DraftStatus; for an erasure too
 
 inline constexpr Duration kControlHold = 1s;
 inline constexpr Duration kDefaultIdleTimeout = 30s;
@@ -108,15 +108,21 @@ struct BeginDraft {
   std::set<std::string> restored;  // kRollback: only these tables, if there are any
   bool whole_lanes = false;        // with `lanes`
   std::optional<CopyTerms> copy;   // kPublish with a base, which may then have no tables
+  // kPublish, which may then have no tables. It takes effect with the version. Only kBeginRebalance may
+  // bring one that changes the list.
+  std::optional<ErasureEdit> erasures;
+  bool is_admins = false;  // not sent: the leader sets it
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
                idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
                model, hold, meta, asked, is_export, like, writer, min_copies, retire_early, restored,
-               whole_lanes, copy)
+               whole_lanes, copy, erasures)
 };
 
-// Whether it goes to kBeginRebalance, which needs the admin right: spares may take new seats.
+// Whether it goes to kBeginRebalance, which needs the admin right: spares may take new seats, or it is an
+// erasure.
 inline bool NeedsAdmin(const BeginDraft& request) {
-  return (request.kind == DraftKind::kRebalance || request.shards != 0) && !request.dry_run;
+  const bool only_erases = request.erasures && request.tables.empty() && !request.copy;
+  return (request.kind == DraftKind::kRebalance || request.shards != 0 || only_erases) && !request.dry_run;
 }
 
 // The option that an earlier release would pass over, and so do something else than was asked. Empty if none.
@@ -230,12 +236,17 @@ struct DraftStatus {
   std::optional<uint64_t> rows_kept_in;
   // As in DraftTerms. In kOpen and kPlanned, except in a ClusterStatus.
   std::string predecessor;
-  std::string warning;  // from kWarming on: what the publisher should know, such as of too few copies
-  uint32_t level = 0;   // the leader's, if it is 5 or more, while the draft has not ended
+  std::string warning;    // from kWarming on: what the publisher should know, such as of too few copies
+  uint32_t level = 0;     // the leader's, if it is 5 or more, while the draft has not ended
+  uint64_t left_out = 0;  // from kWarming on: how many rows it lacks because their IDs are erased
+  bool brings_erasures = false;  // it was begun with some
   SHEAF_FIELDS(id, key, label, kind, phase, detail, number, error, plan, tables, part_count, missing_parts,
                received_rows, idle_timeout, targets, current, traffic, queued, model, hold, ticket,
-               rows_kept_in, predecessor, warning, level)
+               rows_kept_in, predecessor, warning, level, left_out, brings_erasures)
 };
+
+// DraftStatus::left_out, for the publisher.
+std::string DescribeLeftOut(uint64_t version, uint64_t rows);
 
 // "publish", "rollback", "rebalance" or "promote"; "waiting", "open" and so on.
 std::string_view DraftKindName(DraftKind kind);

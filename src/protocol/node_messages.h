@@ -88,8 +88,10 @@ struct CopyReport {
   // A transfer ended when its version was no longer current, and the node has not caught up since.
   bool is_outrun = false;
   DutyOrigin origin = DutyOrigin::kUnknown;  // of a copy that is not held
+  // Beside `tables`, if the node sealed it and some table has a filter: the rows that each has lost to that.
+  std::vector<Digest> left_out;
   SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for, is_disk_failure, progress,
-               is_outrun, origin)
+               is_outrun, origin, left_out)
 };
 
 // One for each shard of each draft in kWriting that lists the node as a holder, once the node has opened it
@@ -149,6 +151,16 @@ struct PageReport {
 
 inline constexpr size_t kMostPagesAtOnce = 16;
 
+// The same for the pages of erased IDs, which every node keeps.
+struct ErasedPagesReport {
+  std::vector<uint64_t> lacked;
+  bool takes_more = false;
+  std::vector<ErasedPage> pages;
+  SHEAF_FIELDS(lacked, takes_more, pages)
+};
+
+inline constexpr size_t kMostErasedPagesAtOnce = 8;
+
 struct Heartbeat {
   NodeDescription node;
   Uid incarnation;        // new at each start of the process
@@ -206,11 +218,12 @@ struct Heartbeat {
   bool is_listed_here = false;          // the known catalog has it at this address, and not by a repair note
   std::optional<PageReport> key_pages;  // from a witness that has listed its files
   bool has_left = false;  // the process will never answer a reader or a peer again, and so needs no lease
+  std::optional<ErasedPagesReport> erased;  // if the known catalog names any pages
   SHEAF_FIELDS(node, incarnation, sequence, session, known, stored, copies, drafts, usage, catalog,
                cluster_name, witness, witnessed, required, patch_base, checksums, vitals, disk_failure,
                disk_failing_for, hold_after, level, unused_flag, failed_sends, unused_list, process,
                ruled_out, leased, misses_are_faults, storing_seat, catching_up, ancestors, has_met_heir,
-               leapt_unix_s, origin, is_listed_here, key_pages, has_left)
+               leapt_unix_s, origin, is_listed_here, key_pages, has_left, erased)
 };
 
 // Whether the node knows of a seat of its own that a restart would make it forget.
@@ -262,9 +275,12 @@ struct HeartbeatReply {
   Uid awaited_founding;     // as in Catalog, which the leader of a restore soon stops handing out
   std::vector<Bytes> key_pages;  // for a witness that lacks them
   std::vector<uint64_t> wanted_pages;
+  std::vector<ErasedPage> erased_pages;  // like those two
+  std::vector<uint64_t> wanted_erased;
   SHEAF_FIELDS(session, send_catalog, catalog, promise, to_witness, send_witnessed, vouches, refusal, overdue,
                catalog_patch, to_witness_patch, checksums, controllers, hold_after, held_ms, absent_peers,
-               witnesses_lost, cut_overs, was_proven, awaited_founding, key_pages, wanted_pages)
+               witnesses_lost, cut_overs, was_proven, awaited_founding, key_pages, wanted_pages, erased_pages,
+               wanted_erased)
 };
 
 }  // namespace sheaf

@@ -28,7 +28,8 @@ uint64_t NewsIn(const Heartbeat& heartbeat) {
                  .drafts = heartbeat.drafts,
                  .witness = {.synced = heartbeat.witness.synced, .failing = heartbeat.witness.failing},
                  .required = heartbeat.required,
-                 .key_pages = heartbeat.key_pages};
+                 .key_pages = heartbeat.key_pages,
+                 .erased = heartbeat.erased};
   for (CopyReport& copy : news.copies) copy.progress.reset();
   for (DraftReport& draft : news.drafts) draft.received_rows = 0;
   return Checksum(AsText(Encode(news)));
@@ -37,11 +38,13 @@ uint64_t NewsIn(const Heartbeat& heartbeat) {
 }  // namespace
 
 ControllerLink::ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Witness& witness,
-                               PageShelf& shelf, std::function<void(Heartbeat&)> describe)
+                               PageShelf& shelf, ErasedShelf& erased,
+                               std::function<void(Heartbeat&)> describe)
     : context_(context),
       catalogs_(catalogs),
       witness_(witness),
       shelf_(shelf),
+      erased_(erased),
       describe_(std::move(describe)),
       incarnation_(Uid::New(context.random)) {
   SHEAF_CHECK(!context.options.controllers.empty());
@@ -89,7 +92,8 @@ void ControllerLink::Nudge() {
   if (std::exchange(nudged_, true)) return;
   context_.host.After(0ms, [this] {
     nudged_ = false;
-    if (!backing_off_ && (shelf_.has_read() || NewsIn(Compose()) != news_sent_)) Send();
+    if (!backing_off_ && (shelf_.has_read() || erased_.was_asked() || NewsIn(Compose()) != news_sent_))
+      Send();
   });
 }
 
@@ -131,6 +135,7 @@ Heartbeat ControllerLink::Compose() const {
   heartbeat.origin = catalogs_.known().cluster().origin();
   heartbeat.is_listed_here = IsListedHere(catalogs_.known(), context_.options.self.info);
   heartbeat.key_pages = shelf_.Describe(catalogs_.known());
+  heartbeat.erased = erased_.Describe();
   describe_(heartbeat);
   return heartbeat;
 }
@@ -147,6 +152,8 @@ void ControllerLink::Send() {
   backing_off_ = false;
   if (std::vector<Bytes> pages = shelf_.TakeRead(); heartbeat.key_pages)
     heartbeat.key_pages->pages = std::move(pages);
+  if (std::vector<ErasedPage> pages = erased_.TakeAsked(); heartbeat.erased)
+    heartbeat.erased->pages = std::move(pages);
   if (std::exchange(send_catalog_, false)) heartbeat.catalog = catalogs_.known();
   if (std::exchange(send_witnessed_, false)) {
     if (Result<Catalog> witnessed = ReadCatalog(witness_.synced_catalog().span()); witnessed.ok())
@@ -240,6 +247,7 @@ bool ControllerLink::Obey(const HeartbeatReply& reply, const Uid& reported_clust
   const bool stored = !to_witness.empty() && witness_.Store(to_witness, catalogs_.known().stamp);
   const Uid& cluster = catalogs_.known().stamp.cluster;
   const bool had_it = !reply.catalog_patch && reply.catalog.empty() && reported_cluster == cluster;
+  if (reply.refusal.ok()) erased_.Obey(reply, reply.vouches && (adopted || had_it));
   if (reply.vouches && (adopted || had_it)) {
     if (std::exchange(leased_cluster_, cluster) != cluster) leased_at_.reset();
     leased_at_ = std::max(leased_at_, std::optional(given_at));
@@ -247,7 +255,7 @@ bool ControllerLink::Obey(const HeartbeatReply& reply, const Uid& reported_clust
     const bool took_save = stored || (!reply.to_witness_patch && reply.to_witness.empty());
     if (took_save && EndsCatchingUp(catalogs_.known(), context_.options.self)) catching_up_ = false;
   }
-  return held || adopted || promised || stored;
+  return held || adopted || promised || stored || erased_.was_asked();
 }
 
 void ControllerLink::FindControllers() {

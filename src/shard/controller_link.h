@@ -8,6 +8,7 @@
 
 #include "protocol/node_messages.h"
 #include "shard/catalog_keeper.h"
+#include "shard/erased_shelf.h"
 #include "shard/page_shelf.h"
 #include "shard/witness.h"
 
@@ -20,7 +21,7 @@ class ControllerLink {
 
   // `describe` fills in a heartbeat's copies, drafts and usage.
   ControllerLink(NodeContext& context, CatalogKeeper& catalogs, Witness& witness, PageShelf& shelf,
-                 std::function<void(Heartbeat&)> describe);
+                 ErasedShelf& erased, std::function<void(Heartbeat&)> describe);
 
   void Start();
 
@@ -65,6 +66,7 @@ class ControllerLink {
     return awaited_founding_.empty() ? catalogs_.known().awaited_founding : awaited_founding_;
   }
 
+  const ErasedShelf& erased() const { return erased_; }
   const Uid& incarnation() const { return incarnation_; }
 
   // A leader that does not hear this node has said where it is.
@@ -99,6 +101,7 @@ class ControllerLink {
   CatalogKeeper& catalogs_;
   Witness& witness_;
   PageShelf& shelf_;
+  ErasedShelf& erased_;
   std::function<void(Heartbeat&)> describe_;
   Uid incarnation_;
 

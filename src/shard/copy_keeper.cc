@@ -78,10 +78,12 @@ void CopyKeeper::Reconcile() {
   std::erase_if(footholds_, [&](const auto& entry) {
     return !held_.contains(entry.first) || SuccessorOf(entry.first, entry.second) == nullptr;
   });
-  std::erase_if(written_, [&](const auto& entry) {
+  const auto is_no_candidate = [&](const auto& entry) {
     const auto duty = std::ranges::find(duties_, entry.first, &Duty::key);
     return duty == duties_.end() || duty->draft == nullptr;
-  });
+  };
+  std::erase_if(written_, is_no_candidate);
+  std::erase_if(left_out_, is_no_candidate);
   DropUnwanted();
   std::erase_if(uncatalogued_, [&](const Manifest& manifest) { return !Holds(manifest.identity); });
   RejectMismatched();
@@ -342,8 +344,13 @@ void CopyKeeper::AbandonNeedlessEfforts() {
   });
 }
 
+// Even a copy that is fetched waits, so that whoever holds a version has synced its list.
+bool CopyKeeper::AwaitsErasedIds(const Duty& duty) const {
+  return duty.draft != nullptr && !link_.erased().HasAllFor(*duty.draft);
+}
+
 void CopyKeeper::Pursue(const Duty& duty, Effort& effort, bool may_fetch) {
-  if (effort.sealing) return;
+  if (effort.sealing || AwaitsErasedIds(duty)) return;
   if (!effort.seal_failed) {
     if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(duty.key, *spec, effort);
     if (const std::optional<SealSpec> spec = PlanHeadStart(duty)) return Seal(duty.key, *spec, effort);
@@ -364,11 +371,14 @@ std::optional<SealSpec> CopyKeeper::PlanSeal(const Duty& duty) const {
   if (draft == nullptr || (!draft->base.empty() && !held_.contains({draft->base, duty.key.shard}))) {
     return std::nullopt;
   }
-  if (!draft->restored.empty() && !held_.contains({draft->source, duty.key.shard})) return std::nullopt;
-  if (draft->parts.empty()) return SealSpecFor(duty, {});
+  const auto is_on_source = [](const auto& filter) { return filter.second.is_on_source; };
+  const bool needs_source =
+      !draft->restored.empty() || std::ranges::any_of(draft->erasures.filters, is_on_source);
+  if (needs_source && !held_.contains({draft->source, duty.key.shard})) return std::nullopt;
+  if (draft->parts.empty()) return SealSpecFor(duty, {}, link_.erased().pages());
   std::optional<std::vector<WriterTally>> writers = intake_.WritersOf(*draft, duty.key.shard);
   if (!writers) return std::nullopt;
-  return SealSpecFor(duty, *std::move(writers));
+  return SealSpecFor(duty, *std::move(writers), link_.erased().pages());
 }
 
 // The node has the rows of the tables that the draft replaces, but lacks those that it carries. It seals the
@@ -381,7 +391,7 @@ std::optional<SealSpec> CopyKeeper::PlanHeadStart(const Duty& duty) {
   }
   std::optional<std::vector<WriterTally>> writers = intake_.WritersOf(*draft, duty.key.shard);
   if (!writers) return std::nullopt;
-  SealSpec spec = SealSpecFor(duty, *std::move(writers));
+  SealSpec spec = SealSpecFor(duty, *std::move(writers), link_.erased().pages());
   std::erase_if(spec.tables, [](const SealTable& table) { return table.action == TableAction::kCarry; });
   spec.key.version = catalogs_.known().lineage.NewIdentity(SerialOf(duty.key.version), context_.random);
   spec.base.reset();
@@ -431,11 +441,13 @@ void CopyKeeper::Seal(const CopyKey& key, const SealSpec& spec, Effort& effort) 
       Lane::kStore,
       [&store = store_, spec] {
         Result<CopyHandle> copy = store.Seal(spec);
-        return std::pair(std::move(copy), CountPatchedRows(store, spec));
+        return std::tuple(std::move(copy), CountPatchedRows(store, spec), store.LeftOutOf(spec.key));
       },
-      [this, key](auto sealed) {
-        written_[key] = std::move(sealed.second);
-        OnSealed(key, sealed.first);
+      [this, key, is_whole = spec.key == key](auto sealed) {
+        auto& [copy, written, left_out] = sealed;
+        written_[key] = std::move(written);
+        if (is_whole) left_out_[key] = std::move(left_out);
+        OnSealed(key, copy);
       });
 }
 
@@ -608,9 +620,12 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
     if (duty.draft != nullptr) report.tables = held_.at(duty.key);
     if (const auto written = written_.find(duty.key); written != written_.end() && duty.draft != nullptr)
       report.written = written->second;
+    if (const auto left_out = left_out_.find(duty.key); left_out != left_out_.end())
+      report.left_out = left_out->second;
   } else if (!held_.contains(duty.key)) {
     const Effort& effort = efforts_.at(duty.key);
-    const bool busy = effort.sealing || (effort.fetch != nullptr && effort.fetch->transferring()) ||
+    const bool busy = effort.sealing || AwaitsErasedIds(duty) ||
+                      (effort.fetch != nullptr && effort.fetch->transferring()) ||
                       (duty.draft != nullptr && intake_.IsGettingParts({duty.draft->id, duty.key.shard}));
     report.error = effort.failure;
     report.is_disk_failure = IsDiskFailure(effort.failure);

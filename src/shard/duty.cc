@@ -59,7 +59,7 @@ bool AreTablesOf(std::span<const CopyTable> tables, const Manifest& manifest) {
   });
 }
 
-SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers) {
+SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers, const ErasedPages& erased) {
   const DraftRecord& draft = *duty.draft;
   SealSpec spec{.key = duty.key,
                 .number = duty.record->manifest.number,
@@ -73,6 +73,12 @@ SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers) {
       table.action = changed->change == ChangeKind::kPatch ? TableAction::kPatch : TableAction::kReplace;
     }
     if (draft.restored.contains(entry.name)) table.lender = {draft.source, duty.key.shard};
+    if (const auto filter = draft.erasures.filters.find(entry.name); filter != draft.erasures.filters.end()) {
+      for (const ErasedPageRef& page : filter->second.erased)
+        table.erased.push_back(erased.at(page.checksum));
+      table.base_is_clean = filter->second.base_is_clean;
+      if (filter->second.is_on_source) table.lender = {draft.source, duty.key.shard};
+    }
     spec.tables.push_back(std::move(table));
   }
   return spec;

@@ -36,8 +36,9 @@ bool ShowsSurvival(const Copy& copy);
 // Whether the names and the sizes of rows are those that the manifest lists.
 bool AreTablesOf(std::span<const CopyTable> tables, const Manifest& manifest);
 
-// How a candidate's copy is made from the records of `writers` and the draft's base.
-SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers);
+// How a candidate's copy is made from the records of `writers` and the draft's base. `erased` has all the
+// pages that the draft needs.
+SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers, const ErasedPages& erased);
 
 // How a published copy is made from nothing, if its checksum shows that it has no rows.
 std::optional<SealSpec> SealSpecIfEmpty(const Duty& duty);

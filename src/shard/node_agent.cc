@@ -88,7 +88,8 @@ NodeAgent::NodeAgent(NodeHost& host, Env& env, NodeOptions options, uint64_t see
           context_, env_, [this] { OnCatalogChanged(); },
           [this](const CatalogStamp& stamp) { return witness_.HasLeftBehind(stamp); }),
       witness_(context_, env_, [this] { link_.Nudge(); }),
-      link_(context_, catalogs_, witness_, shelf_, [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
+      link_(context_, catalogs_, witness_, shelf_, erased_,
+            [this](Heartbeat& heartbeat) { Describe(heartbeat); }),
       gossip_(context_, catalogs_, witness_, link_) {}
 
 NodeAgent::~NodeAgent() = default;
@@ -354,6 +355,7 @@ void NodeAgent::OnScrubbed(const ScrubProgress& step) {
   ShardMetrics::Get().scrub_passes.Add();
   catalogs_.Scrub();
   witness_.Scrub();
+  erased_.Scrub();
 }
 
 // A delta's digests follow from the rows that it replaces, so a damaged row that passes its check makes its
@@ -396,6 +398,7 @@ void NodeAgent::OnDamage(const Damage& damage) {
 
 void NodeAgent::Reconcile() {
   link_.Nudge();
+  if (load_begun_ && !catalogs_.foreign()) erased_.Load();
   if (half_loaded_ != nullptr && !catalogs_.foreign()) ServeWhileLoading();
   if (holdings_ == nullptr || catalogs_.foreign()) return Declare();
   Holdings& holdings = *holdings_;
@@ -546,6 +549,12 @@ Status NodeAgent::Dispatch(uint16_t type, const Bytes& request, const ReplyTask&
       SHEAF_ASSIGN(const auto notice, DecodeRequest<LeaderNotice>(request));
       if (gossip_.OnNotice(notice)) link_.OnLeaderAt(notice.address);
       ReplyWith(reply, {});
+      return {};
+    }
+    case kGetErasures: {
+      SHEAF_ASSIGN(const auto message, DecodeRequest<GetErasures>(request));
+      SHEAF_ASSIGN(const ErasuresReply answer, erased_.Answer(message));
+      reply(Encode(answer));
       return {};
     }
     case kWriterPing:

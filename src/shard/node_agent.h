@@ -106,6 +106,7 @@ class NodeAgent {
   Witness witness_;
   CatalogStamp joined_;  // the last catalog that the witness was told of
   PageShelf shelf_{context_, env_, [this] { link_.Nudge(); }};
+  ErasedShelf erased_{context_, env_, catalogs_, [this] { Reconcile(); }};
   ControllerLink link_;
   Gossip gossip_;
   ReadPath read_path_{Random(Checksum(context_.name())).Fraction()};

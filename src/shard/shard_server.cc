@@ -30,7 +30,9 @@ bool CarriesRows(uint16_t type) {
          type == kReplayUpload || type == kDiffCopies;
 }
 
-// How WriteRows, FinishUpload and ScanTable begin.
+bool ListsIds(uint16_t type) { return type == kScanTable || type == kGetErasures; }
+
+// How WriteRows, FinishUpload, ScanTable and GetErasures begin.
 struct Subject {
   Uid draft_or_version;
   SHEAF_FIELDS(draft_or_version)
@@ -54,12 +56,12 @@ Status CheckModel(uint16_t type, const Bytes& request, const ModelScope& scope, 
     if (admitted.code() == Code::kVersionUnavailable) return {Code::kNotFound, admitted.message()};
     SHEAF_TRY(admitted);
   }
-  if (type != kWriteRows && type != kFinishUpload && type != kScanTable) return {};
+  if (type != kWriteRows && type != kFinishUpload && !ListsIds(type)) return {};
   const Result<Subject> subject = Decode<Subject>(request);
   Status admitted = subject.ok() ? models.Admit(subject->draft_or_version, scope) : Status();
   if (admitted.code() != Code::kVersionUnavailable) return admitted;
   // A draft that the catalog lacks takes no rows, and the agent says why.
-  return type == kScanTable ? Status(Code::kNotFound, admitted.message()) : Status();
+  return ListsIds(type) ? Status(Code::kNotFound, admitted.message()) : Status();
 }
 
 Result<Bytes> WithOnlyCovered(const ModelScope& scope, const Result<Bytes>& answer) {
@@ -194,18 +196,19 @@ void ShardServer::AddRoutes() {
   RouteToAgent(kScanCopy, kNodeRight, {&bulk_loop_});
   RouteToAgent(kReplayUpload, kNodeRight, {&bulk_loop_});
   RouteToAgent(kScanTable, kPublishRight, {&bulk_loop_});
+  RouteToAgent(kGetErasures, kPublishRight, {&bulk_loop_});
   RouteToAgent(kDiffCopies, kRouterRight, {&bulk_loop_});
   // Readers and writers may have connected before the first version, and name its identity anyway.
   server_->AllowUnfounded({kGetView, kShardCall, kCompareCatalogs, kWriteRows, kFinishUpload, kWriterPing,
-                           kScanTable, kDiffCopies});
+                           kScanTable, kGetErasures, kDiffCopies});
 }
 
 void ShardServer::RouteToAgent(uint16_t type, Rights rights, std::vector<EventLoop*> loops) {
   const auto handler = [this, type](Bytes request, Responder responder) {
-    if (type == kScanTable && (responder.rights() & kReadRight) == 0) {
+    if (ListsIds(type) && (responder.rights() & kReadRight) == 0) {
       return responder.Fail(Error(Code::kPermissionDenied, "an export or a diff needs the read right too"));
     }
-    if (const Status let_in = type == kScanTable ? responder.CheckNotBarred() : Status(); !let_in.ok())
+    if (const Status let_in = ListsIds(type) ? responder.CheckNotBarred() : Status(); !let_in.ok())
       return responder.Fail(let_in);
     if (const Status allowed = CheckModel(type, request, responder.models(), agent_.read_path().models());
         !allowed.ok()) {

@@ -34,6 +34,7 @@ struct CopyList {
 struct HeldCopy {
   RecordHandle record;
   CopyHandle copy;
+  std::vector<Digest> left_out;  // As ShardStore::LeftOutOf gives it.
 
   static HeldCopy Of(RecordHandle record, std::vector<std::shared_ptr<const Snapshot>> snapshots) {
     CopyHandle copy = std::make_shared<Copy>(record->key, record->tables, std::move(snapshots), record->note);

@@ -42,6 +42,8 @@ struct ReservedDraft {
   std::map<std::string, ExpectedTable> tables;  // Announced or seen.
   // Set once the heap alone is too small: what the free slots of those tables can take.
   uint64_t reused_bytes = 0;
+  // The replaced tables that have lost rows to erasure, as they were before, for the next seal.
+  std::map<std::string, Snapshot::Handle> unfiltered;
 };
 
 class LocalStore final : public ShardStore {
@@ -74,6 +76,10 @@ class LocalStore final : public ShardStore {
     const Result<ReservedDraft*> draft = FindDraft(key);
     return draft.ok() ? (*draft)->records.DistinctUpserts(table) : std::nullopt;
   }
+  std::vector<Digest> LeftOutOf(const CopyKey& key) const override {
+    const auto held = copies_.find(key);
+    return held != copies_.end() ? held->second.left_out : std::vector<Digest>();
+  }
   void CloseDraft(const DraftKey& key) override;
   void Drop(const CopyKey& key) override;
   Unserved ListUnserved() const override;
@@ -104,6 +110,8 @@ class LocalStore final : public ShardStore {
   Result<CopyHandle> SealNew(const SealSpec& spec, Draft* draft, std::optional<Conflict>* conflict);
   Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, Draft* draft, bool reuses_slots,
                               TableBuilder& builder) const;
+  Result<std::vector<Digest>> LeaveOutErased(const SealSpec& spec, std::span<SealedTable> tables,
+                                             SegmentShelf& shelf);
   Status EnsureDurable(const CopyKey& key);
 
   Result<bool> MaintainStep();

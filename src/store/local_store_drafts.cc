@@ -203,6 +203,7 @@ Result<CopyHandle> LocalStore::Seal(const SealSpec& spec, std::optional<Conflict
   Tidy();
   Draft* const records = draft != nullptr ? &draft->records : nullptr;
   Result<CopyHandle> copy = SealNew(spec, records, conflict);
+  if (copy.status().code() == Code::kCorrupt && draft != nullptr) draft->unfiltered.clear();
   if (copy.status().code() == Code::kCorrupt && MendMemory(BasesOf(spec))) {
     check_due_ = true;
     copy = SealNew(spec, records, conflict);
@@ -238,13 +239,22 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
   SegmentShelf shelf(env_, /*cold=*/false);
   TableBuilder builder(shelf, *heap_);
   const bool reuses_slots = draft != nullptr && drafts_.at(*spec.draft).reused_bytes > 0;
+  std::vector<SealedTable> tables;
   for (const SealTable& table : spec.tables) {
+    if (draft != nullptr && drafts_.at(*spec.draft).unfiltered.contains(table.name)) {
+      tables.push_back({{*draft->LayerFor(table.name)}, drafts_.at(*spec.draft).unfiltered.at(table.name)});
+      continue;
+    }
     Result<SealedTable> sealed = SealOne(table, bases[base_of(table)], draft, reuses_slots, builder);
     if (conflict != nullptr) *conflict = builder.conflict();
     if (!sealed.ok()) return sealed.status().Within(Cat("table '", table.name, "'"));
-    record.tables.push_back({table.name, table.row_bytes, sealed->snapshot->digest()});
-    record.chains.push_back(std::move(sealed->chain));
-    snapshots.push_back(std::move(sealed->snapshot));
+    tables.push_back(*std::move(sealed));
+  }
+  SHEAF_ASSIGN(std::vector<Digest> left_out, LeaveOutErased(spec, tables, shelf));
+  for (size_t i = 0; i < tables.size(); ++i) {
+    record.tables.push_back({spec.tables[i].name, spec.tables[i].row_bytes, tables[i].snapshot->digest()});
+    record.chains.push_back(std::move(tables[i].chain));
+    snapshots.push_back(std::move(tables[i].snapshot));
   }
   SHEAF_TRY(CheckOutcome(spec, record.tables));
   if (draft != nullptr) {
@@ -255,6 +265,7 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
   SHEAF_TRY(WriteListWith(frozen));
   aside_.Remove(spec.key);
   copies_[spec.key] = HeldCopy::Of(std::move(frozen), std::move(snapshots));
+  copies_[spec.key].left_out = std::move(left_out);
   Publish();
   return copies_[spec.key].copy;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/erasures.h"
 #include "model/records.h"
 #include "store/copy.h"
 
@@ -37,8 +38,10 @@ struct SealTable {
   std::string name;
   uint32_t row_bytes = 0;
   TableAction action = TableAction::kCarry;
-  std::optional<Digest> expected;  // If set, the seal fails unless the new table has this content.
-  std::optional<CopyKey> lender;   // If set, it is the base for this table.
+  std::optional<Digest> expected;        // If set, the seal fails unless the new table has this content.
+  std::optional<CopyKey> lender;         // If set, it is the base for this table.
+  std::vector<ErasedPageHandle> erased;  // Rows with these IDs are left out, wherever they came from.
+  bool base_is_clean = false;            // The base has no such row.
 };
 
 // A draft has tallies for each writer and table, so they stay encoded, and copies share them.

@@ -18,23 +18,25 @@ std::string WriterOf(const PublishOptions& options, uint32_t parts) {
 }
 
 BeginDraft RequestWith(const PublishOptions& options, uint32_t parts) {
-  return {.key = options.key.empty() ? Uid::New().ToString() : options.key,
-          .label = options.label,
-          .base = options.base,
-          .parts = parts,
-          .allow_shrink = options.allow_shrink,
-          .shards = options.shards,
-          .lanes = options.lanes,
-          .allow_reshape = options.allow_reshape,
-          .allow_numbering = options.allow_numbering,
-          .allow_similar_names = options.allow_similar_names,
-          .hold = options.hold,
-          .meta = options.meta,
-          .like = options.like,
-          .writer = WriterOf(options, parts),
-          .min_copies = options.min_copies,
-          .retire_early = options.retire_early,
-          .whole_lanes = options.whole_lanes};
+  BeginDraft request{.key = options.key.empty() ? Uid::New().ToString() : options.key,
+                     .label = options.label,
+                     .base = options.base,
+                     .parts = parts,
+                     .allow_shrink = options.allow_shrink,
+                     .shards = options.shards,
+                     .lanes = options.lanes,
+                     .allow_reshape = options.allow_reshape,
+                     .allow_numbering = options.allow_numbering,
+                     .allow_similar_names = options.allow_similar_names,
+                     .hold = options.hold,
+                     .meta = options.meta,
+                     .like = options.like,
+                     .writer = WriterOf(options, parts),
+                     .min_copies = options.min_copies,
+                     .retire_early = options.retire_early,
+                     .whole_lanes = options.whole_lanes};
+  if (!options.erased.empty()) Normalize(request.erasures.emplace(ErasureEdit{.ids = options.erased}).ids);
+  return request;
 }
 
 std::optional<TableShape> KnownShape(TableShape shape) {
@@ -67,6 +69,13 @@ BeginDraft MakeBeginRequest(const Input& input, const PublishOptions& options) {
   request.idle_timeout = kFolderIdleTimeout;
   request.diff = options.diff;
   request.is_export = input.is_export;
+  if (input.erasures) {
+    ErasedIds also = request.erasures ? std::move(request.erasures->ids) : ErasedIds();
+    request.erasures = input.erasures;
+    for (const auto& [name, ids] : also)
+      std::ranges::copy(ids, std::back_inserter(request.erasures->ids[name]));
+    Normalize(request.erasures->ids);
+  }
   request.meta.insert(input.meta.begin(), input.meta.end());
   for (const InputTable& table : input.tables) {
     request.tables.push_back({.name = table.name,

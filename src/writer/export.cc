@@ -48,15 +48,18 @@ Status CheckHasTablesOf(const Manifest& one, const Manifest& other) {
 
 Result<Exported> ExportVersion(const std::filesystem::path& folder, ScannedVersion version,
                                const PublisherOptions& user) {
+  SHEAF_ASSIGN(const ErasedIds erased, version.scanner.ReadErased());
   Scans scans({version}, user);
-  SHEAF_TRY(
-      WriteVersionFolder(folder, version.manifest, [&](const TableEntry& table, const TableSink& write) {
+  SHEAF_TRY(WriteVersionFolder(
+      folder, version.manifest,
+      [&](const TableEntry& table, const TableSink& write) {
         const auto fill = [&](const RowSink& sink) {
           return scans.Scan(version, table.name, TableScanner::Content::kRows,
                             [&](const RecordBatch& batch) { return sink(batch.ids, batch.rows); });
         };
         return write({.rows = table.rows, .fill = fill});
-      }));
+      },
+      erased));
   return Exported{.rows = scans.total()};
 }
 
@@ -64,6 +67,7 @@ Result<Exported> ExportChanges(const std::filesystem::path& folder, ScannedVersi
                                ScannedVersion version, Reader& snapshot, const PublisherOptions& user) {
   SHEAF_TRY(CheckHasTablesOf(base.manifest, version.manifest));
   SHEAF_TRY(CheckHasTablesOf(version.manifest, base.manifest));
+  SHEAF_ASSIGN(const ErasedIds erased, version.scanner.ReadErased());
   Scans scans({base, version}, user);
   Exported exported;
   const auto offer = [&](const TableEntry& table, const TableSink& write) -> Status {
@@ -90,7 +94,7 @@ Result<Exported> ExportChanges(const std::filesystem::path& folder, ScannedVersi
                   .deletes = changes.removed,
                   .fill_deletes = [&](const IdSink& sink) { return changes.removed_ids.Take(0, sink); }});
   };
-  SHEAF_TRY(WriteVersionFolder(folder, version.manifest, offer));
+  SHEAF_TRY(WriteVersionFolder(folder, version.manifest, offer, erased));
   return exported;
 }
 

@@ -22,7 +22,8 @@ struct Exported {
   uint64_t deletes = 0;
 };
 
-// Of `user`, both take only the progress and the interrupts.
+// Of `user`, both take only the progress and the interrupts. Both write the model's erased IDs too, so that
+// not even an older version's rows bring one back.
 Result<Exported> ExportVersion(const std::filesystem::path& folder, ScannedVersion version,
                                const PublisherOptions& user);
 

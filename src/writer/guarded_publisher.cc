@@ -112,6 +112,9 @@ class GuardedPublisher final : public Publisher {
     return guard_.Run([&](Publisher& publisher) { return publisher.KeepVersions(every, span); },
                       Code::kUnknownOutcome);
   }
+  Result<Erased> Erase(const EraseOptions& options) override {
+    return guard_.Run([&](Publisher& publisher) { return publisher.Erase(options); }, Code::kUnknownOutcome);
+  }
 
  private:
   Guard<Publisher> guard_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "input/export_format.h"
 #include "input/version_folder.h"
 #include "writer/retry.h"
 
@@ -100,6 +101,11 @@ Status PartUpload::WriteFolder(const std::string& path, const FolderOptions& opt
   SHEAF_ASSIGN(const Input input,
                ScanVersionFolder(path, as_drafted, link_->options().interrupted, Extent::kPart));
   SHEAF_TRY(link_->Admit(input));
+  if (input.erasures && !draft_.brings_erasures) {
+    return Error(Code::kInvalidArgument, path,
+                 " has erased IDs, which a part cannot bring: begin the draft with --erased ",
+                 std::filesystem::path(path) / kExportErasures);
+  }
   SHEAF_TRY(WriteInput(input));
   for (const InputTable& table : input.tables) {
     if (table.files) files_.emplace_back(table.name, *table.files);

@@ -4,6 +4,7 @@
 #include "input/version_folder.h"
 #include "writer/begin_request.h"
 #include "writer/control_link.h"
+#include "writer/erasure.h"
 #include "writer/guarded_publisher.h"
 #include "writer/part_upload.h"
 #include "writer/publish.h"
@@ -60,7 +61,7 @@ class ClusterPublisher final : public Publisher {
     // Fixing the draft's identity first keeps this commit off a later draft that takes the same key.
     SHEAF_ASSIGN(const DraftStatus draft, link_->control().GetToEnd(RefOf(key)));
     SHEAF_ASSIGN(const uint64_t version, AwaitCommit(RefOf(draft)));
-    return Published{.version = version, .repeated = IsCommitted(draft.phase)};
+    return Published{.version = version, .repeated = IsCommitted(draft.phase), .erased_rows = left_out_};
   }
 
   Status Cancel(const std::string& key) override { return End({.key = key}); }
@@ -105,6 +106,8 @@ class ClusterPublisher final : public Publisher {
     return link_->control().Keep({.by_age = KeepByAge{every.count(), span.count()}}).status();
   }
 
+  Result<Erased> Erase(const EraseOptions& options) override { return EraseIds(*link_, options); }
+
   Result<Published> Publish(const Input& input, const PublishOptions& options) {
     SHEAF_TRY(CheckOptions(input, options));
     SHEAF_TRY(link_->Admit(input));
@@ -143,7 +146,7 @@ class ClusterPublisher final : public Publisher {
     const Result<uint64_t> version =
         UnlessShort(Code::kUnknownOutcome, [&] { return CommitOrWithdraw(ref, checksum); });
     if (!version.ok()) return ExplainConflict(version.status(), input.tables);
-    return Published{.version = *version, .repeated = repeated};
+    return Published{.version = *version, .repeated = repeated, .erased_rows = left_out_};
   }
 
  private:
@@ -201,7 +204,11 @@ class ClusterPublisher final : public Publisher {
 
   Result<uint64_t> AwaitCommit(const DraftRef& ref, std::optional<uint64_t> input = std::nullopt) {
     link_->Report({.stage = Progress::Stage::kCommitting});
-    return link_->control().Commit({.draft = ref, .input = input});
+    DraftStatus outcome;
+    SHEAF_ASSIGN(const uint64_t version, link_->control().Commit({.draft = ref, .input = input}, &outcome));
+    left_out_ = outcome.left_out;
+    if (left_out_ > 0) link_->Notice(DescribeLeftOut(version, left_out_));
+    return version;
   }
 
   // An interrupt races a cancel against the commit, and reports whichever won.
@@ -231,6 +238,7 @@ class ClusterPublisher final : public Publisher {
   std::shared_ptr<ControlLink> last_parts_link_;
   const std::shared_ptr<SenderPool> pool_;
   std::map<std::string, Uid> begun_;  // the draft that Begin last gave for each key
+  uint64_t left_out_ = 0;             // by the last commit
 };
 
 }  // namespace

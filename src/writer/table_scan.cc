@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <future>
+#include <ranges>
 #include <thread>
 
+#include "protocol/erasure_reader.h"
 #include "writer/retry.h"
 
 namespace sheaf {
@@ -132,6 +134,29 @@ Status TableScanner::RunAll(std::deque<ShardScan> waiting, size_t at_once, const
     if (!scan.done) Ask(scans.emplace_back(std::move(scan)));
   }
   return {};
+}
+
+Result<ErasedIds> TableScanner::ReadErased() {
+  if (version_.holders.empty()) SHEAF_TRY(Locate());
+  ErasureReader reader;
+  for (const Time give_up = Now() + options_.patience;; std::this_thread::sleep_for(kPause)) {
+    Status failure;
+    for (const NodeInfo& node : version_.holders | std::views::join) {
+      SHEAF_TRY(options_.poll());
+      Result<ErasureListing> listing = reader.Read([&](std::optional<uint64_t> page) {
+        return rpc_.CallMessage<ErasuresReply>(
+            node.address, kGetErasures, GetErasures{.version = version_.manifest.identity, .page = page},
+            kShortestTimeout);
+      });
+      if (listing.ok()) return std::move(listing->ids);
+      if (listing.status().code() == Code::kPermissionDenied) return listing.status();
+      failed_nodes_.insert(node.name);
+      failure = listing.status().Within(node.name);
+    }
+    if (Now() >= give_up)
+      return Error(Code::kUnavailable, "no node says which IDs are erased: ", failure.message());
+    if (Status located = Locate(); !located.ok() && !WorthRetrying(located.code())) return located;
+  }
 }
 
 void TableScanner::EndJob() {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "model/erasures.h"
 #include "model/records.h"
 #include "model/view.h"
 #include "net/rpc_client.h"
@@ -47,6 +48,8 @@ class TableScanner {
              const std::function<Status(const ScannedRows&)>& visit);
   // Later scans read this version. The connections stay.
   Status Use(HeldVersion found);
+  // The model's, as the nodes that hold the version now know them.
+  Result<ErasedIds> ReadErased();
   // Tells the nodes that were asked, and waits a little for each to tell the leader.
   void EndJob();
 

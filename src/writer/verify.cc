@@ -10,6 +10,7 @@
 #include "config/cluster_config.h"
 #include "input/conflict.h"
 #include "protocol/control_client.h"
+#include "protocol/erasure_reader.h"
 #include "writer/fetch_rows.h"
 #include "writer/reading.h"
 
@@ -63,7 +64,8 @@ class TableChecker {
     if (delta) return verdict_;
     SHEAF_ASSIGN(const uint64_t distinct, CountDistinctIds(files_, options_.ids_per_pass));
     // If the files repeat rows, the missing ones may have been counted more than once, and are left out.
-    const uint64_t served_from_files = distinct - (distinct == files_.rows ? verdict_.missing : 0);
+    const uint64_t served_from_files =
+        distinct - std::ranges::count(is_met_, true) - (distinct == files_.rows ? verdict_.missing : 0);
     if (served_.rows > served_from_files) {
       verdict_.extra = served_.rows - served_from_files;
       verdict_.problems.push_back(Cat(verdict_.extra, " served rows are not in the files"));
@@ -83,6 +85,8 @@ class TableChecker {
         const bool found = fetched_.statuses[i] == RowStatus::kFound;
         if (expected == nullptr) {
           if (found) Note(verdict_.not_deleted, some[i], "is served, though deleted in", source);
+        } else if (!found && IsErased(some[i])) {
+          ++verdict_.erased;
         } else if (!found) {
           Note(verdict_.missing, some[i], "is not served, though it is in", source);
         } else if (std::memcmp(&fetched_.rows[i * row_bytes], expected + (first + i) * row_bytes,
@@ -95,6 +99,17 @@ class TableChecker {
     progress_.done += ids.size();
     if (options_.on_progress) options_.on_progress(progress_);
     return {};
+  }
+
+  bool IsErased(uint64_t id) {
+    if (!erased_) {
+      erased_ = options_.erased ? options_.erased(served_.name) : std::span<const uint64_t>();
+      is_met_.resize(erased_->size());
+    }
+    const auto found = std::ranges::lower_bound(*erased_, id);
+    if (found == erased_->end() || *found != id) return false;
+    is_met_[found - erased_->begin()] = true;
+    return true;
   }
 
   Status Fetch(std::span<const uint64_t> ids) {
@@ -121,25 +136,49 @@ class TableChecker {
   Progress& progress_;
   TableVerdict verdict_;
   FetchedRows fetched_;
+  std::optional<std::span<const uint64_t>> erased_;
+  std::vector<bool> is_met_;  // For each of those: whether the files have it, and the version does not.
 };
+
+Result<std::unique_ptr<ControlClient>> ConnectToLeader(const VerifyTarget& target,
+                                                       const VerifyOptions& options) {
+  SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(target.cluster, target.model));
+  return ControlClient::Connect(config, {.patience = kLeaderPatience, .interrupted = options.interrupted});
+}
+
+// Any right shows whether there are any, so one who may not read them is told only if that matters.
+Result<ErasedIds> ReadErased(const VerifyTarget& target, const VerifyOptions& options) {
+  SHEAF_ASSIGN(const auto control, ConnectToLeader(target, options));
+  SHEAF_ASSIGN(const ClusterStatus status, control->GetStatus());
+  const auto model = std::ranges::find(status.models, target.model, &ModelStatus::name);
+  if (model == status.models.end() || model->erased_ids == 0) return ErasedIds();
+  SHEAF_ASSIGN(ErasureListing listing, ErasureReader().Read(*control));
+  return std::move(listing.ids);
+}
 
 // The leader says in which version each table last changed.
 class Successors {
  public:
-  Successors(Client& client, const VerifyTarget& target, uint64_t version, const VerifyOptions& options)
-      : client_(client), target_(target), version_(version), options_(options) {}
+  Successors(Client& client, const VerifyTarget& target, const VersionInfo& version,
+             const VerifyOptions& options)
+      : client_(client),
+        target_(target),
+        version_(version.version),
+        tables_(version.tables),
+        options_(options) {}
 
   Reader* Find(const std::string& table, const Reader& retired) {
     if ((snapshot_ == nullptr || snapshot_.get() == &retired) && !MoveOn().ok()) return nullptr;
     const std::optional<uint32_t> position = newest_.manifest.FindTable(table);
-    return position && newest_.tables[*position].changed_in <= version_ ? snapshot_.get() : nullptr;
+    if (!position || newest_.tables[*position].changed_in > version_) return nullptr;
+    // An erasure shows only in the count.
+    const auto own = std::ranges::find(tables_, table, &TableInfo::name);
+    return own->rows == newest_.manifest.tables[*position].rows ? snapshot_.get() : nullptr;
   }
 
  private:
   Status MoveOn() {
-    SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(target_.cluster, target_.model));
-    SHEAF_ASSIGN(const auto control, ControlClient::Connect(config, {.patience = kLeaderPatience,
-                                                                     .interrupted = options_.interrupted}));
+    SHEAF_ASSIGN(const auto control, ConnectToLeader(target_, options_));
     SHEAF_ASSIGN(ClusterStatus status, control->GetStatus());
     for (VersionStatus& version : status.versions) {
       if (!version.current || version.manifest.model != target_.model ||
@@ -156,6 +195,7 @@ class Successors {
   Client& client_;
   const VerifyTarget& target_;
   uint64_t version_;
+  const std::vector<TableInfo>& tables_;
   const VerifyOptions& options_;
   VersionStatus newest_;
   std::unique_ptr<Reader> snapshot_;
@@ -223,9 +263,20 @@ Result<Verification> VerifyInput(const VerifyTarget& target, const Input& input,
   Verification result{.version = chosen.version, .in_doubt = chosen.in_doubt};
   if (chosen.in_doubt) notice(DoubtNotice(chosen.version));
   // A version that is named may be a held one, which later ones do not descend from.
-  Successors successors(*client, target, result.version, options);
+  Successors successors(*client, target, chosen, options);
   const FindSuccessor successor = named ? FindSuccessor() : std::bind_front(&Successors::Find, &successors);
-  SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, options, successor));
+  std::optional<ErasedIds> erased;
+  VerifyOptions knowing = options;
+  knowing.erased = [&](const std::string& table) -> std::span<const uint64_t> {
+    if (!erased) {
+      Result<ErasedIds> read = ReadErased(target, options);
+      if (!read.ok())
+        notice(Cat("cannot tell whether the missing rows were erased: ", read.status().message()));
+      erased = read.ok() ? *std::move(read) : ErasedIds();
+    }
+    return (*erased)[table];
+  };
+  SHEAF_ASSIGN(result.tables, VerifyTables(*client->Snapshot(result.version), input, knowing, successor));
   return result;
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,7 @@ struct TableVerdict {
   uint64_t checked = 0;               // Rows and deletes in the files.
   uint64_t different = 0;             // Served with other bytes.
   uint64_t missing = 0;               // In the files, and not served.
+  uint64_t erased = 0;                // Likewise, but rightly so, since their IDs are erased.
   uint64_t not_deleted = 0;           // Deleted in the files, and served.
   uint64_t extra = 0;                 // Served, and not in the files of a whole table.
   std::vector<std::string> problems;  // In words; only the first few rows. Empty if the table matches.
@@ -33,6 +35,8 @@ struct VerifyOptions {
   std::function<void(const Progress&)> on_progress;
   // Polled several times a second. If it returns true, verifying fails with kCancelled.
   std::function<bool()> interrupted;
+  // The model's erased IDs of a table, in order. It is asked only once a row is missing.
+  std::function<std::span<const uint64_t>(const std::string& table)> erased;
 };
 
 // For when the version that is being read has retired. Gives a snapshot that has the same rows of the table,

@@ -65,6 +65,7 @@ def _parser() -> argparse.ArgumentParser:
         action="store_true",
         help="mostly send deltas with no base and any count of copies, and roll single tables back",
     )
+    run.add_argument("--erasures", action="store_true", help="also erase IDs, and lift that")
     run.add_argument("--sick", action="store_true", help="also skew clocks and fill disks; needs root")
     run.add_argument("--no-network", dest="network", action="store_false", help="network faults need root")
     record.add_argument("--cluster", type=Path, required=True, help="a client file with every right")

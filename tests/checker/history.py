@@ -16,7 +16,17 @@ from tests.checker.publishers import Operation
 from tests.checker.record import Event, Record, clock_text
 from tests.checker.service import version_of
 from tests.checker.verdict import Verdict
-from tests.checker.workload import SIDE_MODEL, TABLES, Change, Fingerprints, Shape, fingerprints, row_bytes
+from tests.checker.workload import (
+    SIDE_MODEL,
+    TABLES,
+    Change,
+    Fingerprints,
+    Shape,
+    digest,
+    fingerprints,
+    ids_of,
+    row_bytes,
+)
 
 KEPT_CONTENTS = 2
 
@@ -34,6 +44,7 @@ class TableState:
     change: Change
     before: "TableState | None"  # what a patch applies to
     shape: Shape
+    erased: frozenset[int] = frozenset()  # the places that it takes out of `before`, in place of `change`
 
 
 _intern = functools.cache(TableState)
@@ -61,11 +72,20 @@ def content_of(state: TableState) -> Content:
     else:
         size = TABLES[change.table].size
         content = Content(np.zeros(size, np.bool_), np.zeros(size, np.uint64))
+    if state.erased:
+        content.present[list(state.erased)] = False
+        return content
     upserts = change.upserts()
     content.present[upserts] = True
     content.fingerprints[upserts] = fingerprints(change.rows(upserts))
     content.present[change.deletes()] = False
     return content
+
+
+@functools.cache
+def _digest_of(state: TableState) -> int:
+    content = content_of(state)
+    return digest(ids_of(state.change.table)[content.present], content.fingerprints[content.present])
 
 
 @dataclass(frozen=True)
@@ -80,6 +100,7 @@ class Version:
     model: str
     meta: dict[str, str]
     lost: float  # when every disk was put back to before it, or infinity
+    erased: dict[str, frozenset[int]] = dataclasses.field(default_factory=dict)  # its model's, by table
 
 
 class History:
@@ -97,6 +118,9 @@ class History:
         self._foreign = {event["version"] for event in record.events["foreign"]}
         self._first = next((event["version"] for event in record.events["init"]), 1)
         self._restores = record.events["restore"]
+        self._erases = any(each["operation"]["kind"] == "erase" for each in self._operations.values())
+        self._ever_erased: dict[str, set[int]] = defaultdict(set)
+        self._by_rows: dict[tuple[str, Shape, int], TableState] = {}
         self.versions: dict[int, Version] = {}  # in order
         for number, key in sorted(self._claims()):
             self._apply(number, key)
@@ -139,9 +163,7 @@ class History:
         if operation.kind == "promote" and source and previous:
             built_on = next(each for each in reversed(served) if each.number < source.number)
             since = self.versions.get(operation.base or 0, built_on)
-            if all(
-                (previous.tables, previous.meta) != (each.tables, each.meta) for each in (built_on, since)
-            ):
+            if not any(self._differ_only_by_erasures(previous, each) for each in (built_on, since)):
                 wrong(f"promotes {source.number} over the changes up to {previous.number}")
         if not self.versions and number != self._first:
             wrong("is the first")
@@ -154,9 +176,14 @@ class History:
         base = next((each for each in served if each.number == operation.base), None)
         if operation.base and not base:
             wrong(f"has the base {operation.base}, which its model never served")
-        for change in operation.changes:
+        erased = dict(previous.erased) if previous else {}
+        for change in operation.changes if operation.kind == "erase" else []:
+            listed, named = erased.get(change.table, frozenset()), set(change.named().tolist())
+            erased[change.table] = listed | named if change.mode == "erase" else listed - named
+            self._ever_erased[change.table] |= erased[change.table]
+        for change in operation.changes if operation.kind != "erase" else []:
             before = tables.pop(change.table, None)
-            if base and base.tables.get(change.table) is not before:
+            if base and not self._is_same_but_for_erasures(base.tables.get(change.table), before):
                 wrong(f"though {change.table} has changed since its base, {base.number}")
             if change.mode == "replace":
                 tables[change.table] = _after(change, None)
@@ -164,10 +191,16 @@ class History:
                 if not before or (change.mode == "patch" and before.shape != change.shape):
                     return wrong(f"patches {change.table}, which is absent or has another shape")
                 tables[change.table] = _after(change, before)
+        if self._erases:
+            tables = {
+                name: self._without(erased.get(name, frozenset()), state, operation)
+                for name, state in tables.items()
+            }
         replaced = {change.table for change in operation.changes if change.mode == "replace"}
         inherited = source.meta if source and not replaced.issuperset(tables) else {}
         content = next((each.content for each in self.versions.values() if each.tables == tables), number)
-        confirmed = self._successes(key)[0]["time"]
+        first = self._successes(key)[0]
+        confirmed = math.inf if first.get("is_unconfirmed") else first["time"]
         self.versions[number] = Version(
             number,
             key,
@@ -179,6 +212,7 @@ class History:
             operation.model,
             inherited | operation.meta,
             next((each["time"] for each in self._restores if each["to"] < begun < each["time"]), math.inf),
+            erased,
         )
         kind = "hold" if operation.hold else "diff" if "--diff" in operation.options else operation.kind
         self._verdict.figures[f"versions: {'side model' if operation.model == SIDE_MODEL else kind}"] += 1
@@ -187,6 +221,27 @@ class History:
             self._verdict.figures[f"versions with {copies}"] += 1
         if operation.is_free_delta() and previous:
             self._verdict.figures["deltas that another had overtaken"] += begun < previous.begun
+
+    def _without(self, erased: frozenset[int], state: TableState, operation: Operation) -> TableState:
+        """Erasing makes many ways to the same rows, so those are compared."""
+        present = content_of(state).present
+        if hit := frozenset(place for place in erased if present[place]):
+            self._verdict.figures[f"tables that lost erased rows: {operation.kind}"] += 1
+            state = TableState(state.change, state, state.shape, hit)
+        return self._by_rows.setdefault((state.change.table, state.shape, _digest_of(state)), state)
+
+    def _is_same_but_for_erasures(self, one: TableState | None, other: TableState | None) -> bool:
+        if one is other or not (one and other and self._erases and one.shape == other.shape):
+            return one is other
+        ever = frozenset(self._ever_erased[one.change.table])
+        masked = (TableState(each.change, each, each.shape, ever) for each in (one, other))
+        return bool(ever) and len({_digest_of(each) for each in masked}) == 1
+
+    def _differ_only_by_erasures(self, one: Version, other: Version) -> bool:
+        return one.meta == other.meta and all(
+            self._is_same_but_for_erasures(one.tables.get(name), other.tables.get(name))
+            for name in one.tables.keys() | other.tables.keys()
+        )
 
     def _check_deltas_do_not_conflict(self) -> None:
         """Only a key's first try is owed that: a later one keeps its base."""

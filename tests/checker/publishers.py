@@ -14,7 +14,16 @@ from typing import Any, Literal
 
 from tests.checker.record import EventLog
 from tests.checker.service import Reply, Service, finish
-from tests.checker.workload import PASSING_TABLE, SIDE_MODEL, SIDE_TABLES, TABLES, Change, Shape, row_bytes
+from tests.checker.workload import (
+    PASSING_TABLE,
+    SIDE_MODEL,
+    SIDE_TABLES,
+    TABLES,
+    Change,
+    Shape,
+    ids_of,
+    row_bytes,
+)
 
 # After any other end of a command, it may yet have published.
 UNCERTAIN = ("unknown_outcome", "killed", "hung")
@@ -29,13 +38,15 @@ METADATA_KEYS = ("dense", "day", "job")
 RECENT_NUMBERS = 8
 ONLINE_SHARE = 0.85
 TABLE_ROLLBACK_SHARE = 0.04
+ERASURE_SHARE = 0.2
+LIFT_SHARE = 0.3
 MOST_KEPT = 2  # held versions, and pinned ones
 
 
 @dataclass
 class Operation:
     key: str  # also its label
-    kind: Literal["publish", "rollback", "rebalance", "promote"] = "publish"
+    kind: Literal["publish", "rollback", "rebalance", "promote", "erase"] = "publish"
     changes: list[Change] = field(default_factory=list)
     base: int | None = None
     to: int | None = None
@@ -97,6 +108,7 @@ class Publisher:
         self.busy = threading.Lock()  # held by `run` during each operation
         self.rolls_out = False
         self.trains_online = False
+        self.erases = False
         self._needs_base = False
         self.keeps_whole_lanes = False
         self.owns_side_model = False  # Only one may, since a drop forgets the model's retry keys.
@@ -179,6 +191,8 @@ class Publisher:
                         operation.options += [f"--writer={self._name}", *copies]
                     if operation and self.rolls_out and self._random.random() < ROLLOUT_SHARE:
                         operation = self._roll_out(operation, versions, served[-1]["version"])
+                    if self.erases and self._random.random() < ERASURE_SHARE:
+                        self._erase(served[-1])
                     if operation:
                         self._perform(operation, calm=False)
 
@@ -195,6 +209,48 @@ class Publisher:
         changes = [self._patch(name, (served[name]["dim"], served[name]["dtype"])) for name in tables]
         base = versions[-1]["version"] if self._needs_base else None
         return self._next(changes=changes, options=[*ALLOW], base=base, parts=draw.choice((0, 0, 0, 2)))
+
+    def _erase(self, current: dict[str, Any]) -> None:
+        draw = self._random
+        mode: Literal["erase", "lift"] = "lift" if draw.random() < LIFT_SHARE else "erase"
+        tables = draw.sample(sorted(current["tables"]), draw.randint(1, 2))
+        changes = [Change(name, mode, TABLES[name].shapes[0], draw.getrandbits(63)) for name in tables]
+        operation = self._next(kind="erase", changes=changes)
+        self._scratch.mkdir(parents=True, exist_ok=True)
+        words = ["--label", operation.key, *(["--lift"] if mode == "lift" else [])]
+        for change in changes:
+            file = self._scratch / change.table
+            file.write_text(",".join(map(str, ids_of(change.table)[change.named()])))
+            words.append(f"{change.table}=@{file}")
+        self._log.add("operation", operation=dataclasses.asdict(operation))
+        start, process = time.time(), self._service.begin("erase", *words)
+        if draw.random() < SABOTAGE_SHARE:
+            time.sleep(draw.uniform(0, self._usual_s))
+            process.send_signal(draw.choice((signal.SIGKILL, signal.SIGINT)))
+        reply = finish(process)
+        told = {"key": operation.key, "start": start, "message": reply.err}
+        if reply.code == "ok":
+            self._confirmed.set()
+            self._log.add("attempt", code="ok", version=reply.json()["version"], **told)
+            return
+        self._log.add("attempt", code=reply.code, version=None, **told)
+        if reply.code in UNCERTAIN and (version := self._find_erasure(operation.key)):
+            # Nobody has been told that every reader has it, as a publish that returns would tell.
+            self._log.add("attempt", code="ok", version=version, is_unconfirmed=True, **told)
+
+    def _find_erasure(self, label: str) -> int | None:
+        """An erasure has no retry key. Once its draft has ended, the history says how."""
+        give_up = time.monotonic() + RESOLVE_PATIENCE_S
+        while time.monotonic() < give_up:
+            reply = self._service.ask("status")
+            status: Any = reply.json() if reply.code == "ok" else {"leader": None}
+            is_open = not status["leader"] or any(each["label"] == label for each in status["drafts"])
+            if not (is_open or status["awaited"]) and (history := self._service.ask("history")).code == "ok":
+                ends = [each for each in history.json() if each["detail"].endswith(f"({label})")]
+                return next((int(each["version"]) for each in ends if each["version"]), None)
+            time.sleep(0.5)
+        self._log.add("trouble", rule="truthful", text=f"the outcome of {label} could not be learned")
+        return None
 
     def _roll_out(self, usual: Operation, versions: list[dict[str, Any]], current: int) -> Operation | None:
         """Returns what to do in place of `usual`, unless it has done it."""

@@ -63,6 +63,7 @@ class Options:
     whole_lanes: bool = False
     rollouts: bool = False
     online: bool = False
+    erasures: bool = False
     sick: bool = False
     network: bool = True
     stall_s: float = 20.0
@@ -107,6 +108,7 @@ class Clients:
                 own = list(TABLES)[index % len(TABLES) :: len(self._publishers)]
                 publisher.rolls_out = self._options.rollouts
                 publisher.trains_online = self._options.online
+                publisher.erases = self._options.erasures
                 publisher.keeps_whole_lanes = self._options.whole_lanes
                 publisher.owns_side_model = index == 0
                 tasks.append(

@@ -20,7 +20,7 @@ PROGRAMS = Path(os.environ.get("SHEAF_PROGRAMS", ROOT / "build" / "release"))
 # Far more than any machine needs. Nothing depends on how much of it is used.
 PATIENCE_S = 120
 MODEL_COMMANDS = (
-    *("publish", "draft", "rollback", "rebalance", "promote"),
+    *("publish", "draft", "rollback", "rebalance", "promote", "erase"),
     *("lookup", "explain", "versions", "verify", "export", "plan"),
 )
 

@@ -62,6 +62,21 @@ def test_rollouts_on_sick_machines_keep_every_promise(tmp_path: Path) -> None:
     own_up_if_without_root("network faults, wrong clocks and full disks")
 
 
+def test_erased_rows_stay_out_through_faults(tmp_path: Path) -> None:
+    options = (
+        "--erasures",
+        "--online",
+        "--rollouts",
+        "--faults=12",
+        "--publishes=40",
+        "--publish-pause-s=0.3",
+    )
+    figures = run_checker(tmp_path, *options)
+
+    assert figures["tables that lost erased rows: publish"] > 0, figures
+    own_up_if_without_root("cuts, losses and delays")
+
+
 @pytest.fixture
 def forgery(record: Path, figures: dict[str, int], tmp_path: Path) -> Path:
     """A copy of the record to tamper with."""

@@ -91,7 +91,7 @@ class Change:
     """What one publish does to one table."""
 
     table: str
-    mode: Literal["replace", "patch", "delete", "drop"]  # "delete" is a patch with no upserts
+    mode: Literal["replace", "patch", "delete", "drop", "erase", "lift"]  # "delete": a patch with no upserts
     shape: Shape
     salt: int
     keeps_ids: bool = False  # a patch that neither adds an ID nor deletes one, which nodes may apply in place
@@ -118,6 +118,11 @@ class Change:
                 self._places(hot=range(80, 100), cold=range(99, 100)), lasting_places(self.table)
             )
         return np.empty(0, np.intp)
+
+    def named(self) -> Places:
+        """By an erasure or a lift. Lifts name more, so that most hot IDs have rows."""
+        share = 10 if self.mode == "erase" else 60
+        return np.union1d(self._places(hot=range(share), cold=range(share // 5)), [self.salt % len(EDGE_IDS)])
 
     def rows(self, places: Places) -> Rows:
         """Any bits, NaNs included. Some rows are all zeros, and differ from missing ones only in status."""

@@ -46,6 +46,27 @@ TEST(RightsTest, EachCommandNeedsItsRight) {
   EXPECT_THAT(RunAs(cluster, reader, "status", {}), Prints(R"({"version": 1,)"));
 }
 
+TEST(RightsTest, OnlyAnAdministratorErasesAndNoReaderSeesWhat) {
+  TestCluster cluster({.shards = 1, .routers = 0});
+  ASSERT_OK(cluster->Up());
+  const std::string reader = Holder("certs/reader");
+  const std::string publisher = Holder("certs/publisher");
+  const std::string version = cluster.WriteVersion(0xa1);
+  ASSERT_THAT(cluster.Run("publish", {version}), Succeeds());
+  EXPECT_THAT(RunAs(cluster, publisher, "erase", {"t=1"}), FailsWith("permission_denied"));
+  ASSERT_THAT(cluster.Run("erase", {"t=1"}), Succeeds());
+  EXPECT_THAT(RunAs(cluster, publisher, "erase", {"--lift", "t=1"}), FailsWith("permission_denied"));
+  EXPECT_THAT(RunAs(cluster, publisher, "verify", {version}), Prints(R"("erased": 1)"));
+  EXPECT_THAT(RunAs(cluster, reader, "verify", {version}).err, testing::HasSubstr("cannot tell whether"));
+
+  // An export's list is news only to another model.
+  const std::string out = cluster.dir() + "/out";
+  ASSERT_THAT(RunAs(cluster, publisher, "export", {out}), Succeeds());
+  EXPECT_THAT(RunAs(cluster, publisher, "publish", {out}), Succeeds());
+  ASSERT_THAT(cluster.Run("erase", {"--lift", "t=1"}), Succeeds());
+  EXPECT_THAT(RunAs(cluster, publisher, "publish", {out}), FailsWith("needs the admin right"));
+}
+
 TEST(RightsTest, TheAdminRightAloneChangesNoVersionOrDraft) {
   TestCluster cluster({.shards = 1, .routers = 0});
   ASSERT_OK(cluster->Up());

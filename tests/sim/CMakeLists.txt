@@ -24,6 +24,7 @@ if(SHEAF_TESTS)
   add_test(NAME online_simulation COMMAND sheaf-sim --first 8500000 --seeds 20)
   add_test(NAME handover_simulation COMMAND sheaf-sim --first 9000000 --seeds 60)
   add_test(NAME whole_lanes_simulation COMMAND sheaf-sim --first 10000000 --seeds 150)
+  add_test(NAME erasure_simulation COMMAND sheaf-sim --first 11000000 --seeds 210)
   add_executable(scale_check scale_check.cc)
   target_link_libraries(scale_check PRIVATE control_test_cluster GTest::gtest_main)
   add_test(NAME scale COMMAND scale_check)
@@ -31,5 +32,5 @@ if(SHEAF_TESTS)
                        old_disk_simulation read_error_simulation
                        memory_simulation restore_simulation clone_simulation
                        left_out_simulation trainer_simulation online_simulation
-                       whole_lanes_simulation scale PROPERTIES LABELS release_only)
+                       whole_lanes_simulation erasure_simulation scale PROPERTIES LABELS release_only)
 endif()

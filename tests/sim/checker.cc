@@ -80,6 +80,7 @@ void Checker::OnCatalog(const std::string& node, const Catalog& catalog) {
   for (const VersionRecord& record : catalog.versions) {
     const auto known = versions_.find(record.manifest.number);
     if (known == versions_.end()) {
+      NoteErasuresWithoutVersions(catalog, record.manifest.number);
       OnPublished(record, QuorumOf(catalog));
     } else if (!IsSameButForLanes(known->second.manifest, record.manifest)) {
       simulator_.Fail("number ", known->first, " names both ", known->second.manifest.label, " and ",
@@ -88,9 +89,61 @@ void Checker::OnCatalog(const std::string& node, const Catalog& catalog) {
     if (!has_one_history_) current_[record.manifest.model_serial] = record.manifest.number;
   }
   if (!has_one_history_) return;
+  NoteErasuresWithoutVersions(catalog, catalog.next_number);
   CheckRetention(catalog);
   NoteRecords(catalog);
   NoteListings(node, catalog);
+}
+
+// Such an outcome repeats the last number before it.
+void Checker::NoteErasuresWithoutVersions(const Catalog& catalog, uint64_t below) {
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.number == 0 || outcome.number >= below || !outcome.held || outcome.model_dropped) continue;
+    const BeginDraft& request = intents_.at(outcome.label).request;
+    if (!request.tables.empty() || !erasures_without_versions_.insert(outcome.draft).second) continue;
+    simulator_.Count("erasures in models with only held versions");
+    Apply(*request.erasures, erased_[catalog.Model(outcome.model).serial]);
+  }
+}
+
+void Checker::LeaveOutErased(const Intent& intent, const Manifest& manifest, Version& version) {
+  const BeginDraft& request = intent.request;
+  const auto [own, is_first] = erased_.try_emplace(manifest.model_serial);
+  Erased& erased = own->second;
+  if (!has_one_history_) {
+    const auto current = versions_.find(current_[manifest.model_serial]);
+    erased = current != versions_.end() ? current->second.erased : Erased();
+  } else if (is_first && !request.like.empty()) {
+    erased = erased_[serials_.at(request.like)];
+    if (!erased.empty()) simulator_.Count("erasures inherited");
+  }
+  serials_[manifest.model] = manifest.model_serial;
+  if (request.erasures) {
+    simulator_.Count(Cat(request.erasures->mode == ErasureMode::kLift ? "lifts" : "erasures",
+                         request.tables.empty() ? "" : " beside rows"));
+    Apply(*request.erasures, erased);
+  }
+  for (const auto& [table, ids] : erased) ever_erased_[table].insert(ids.begin(), ids.end());
+  version.erased = erased;
+  const Content whole = std::exchange(version.content, Without(erased, version.content));
+  version.left_out = 0;
+  for (const auto& [name, table] : whole)
+    version.left_out += table.rows.size() - version.content.at(name).rows.size();
+  if (version.left_out == 0) return;
+  version.origin = manifest.number;
+  simulator_.Count(Cat("erased rows left out: ", request.diff ? "diff" : DraftKindName(request.kind)));
+}
+
+void Checker::OnToldLeftOut(uint64_t number, uint64_t rows) {
+  const auto version = versions_.find(number);
+  if (version == versions_.end() || version->second.left_out == 0) {
+    if (version != versions_.end() && rows > 0)
+      simulator_.Fail("version ", number, " was said to leave rows out");
+    return;
+  }
+  if (rows > version->second.left_out)
+    simulator_.Fail("version ", number, " was said to leave out too many rows");
+  simulator_.Count(rows == version->second.left_out ? "rows left out: told" : "rows left out: not all told");
 }
 
 // The model has served the base, and the tables that the publish changes are still as they were then.
@@ -101,8 +154,8 @@ void Checker::CheckBase(const BeginDraft& request, const Manifest& manifest, con
   if (base == versions_.end() || base->second.manifest.held ||
       base->second.manifest.model_serial != manifest.model_serial)
     return simulator_.Fail(manifest.label, " was published on a base that its model never served");
-  const auto table_in = [](const Content& content, const std::string& name) {
-    return content.contains(name) ? std::optional(content.at(name)) : std::nullopt;
+  const auto table_in = [&](const Content& content, const std::string& name) {
+    return content.contains(name) ? std::optional(Without(ever_erased_, content).at(name)) : std::nullopt;
   };
   for (const TableChange& table : request.tables) {
     if (table_in(base->second.content, table.name) != table_in(current, table.name))
@@ -121,7 +174,7 @@ Checker::Version Checker::Predict(const Intent& intent, const Manifest& manifest
     version.content = Apply(intent, std::move(version.content));
     version.origin = manifest.number;
     const auto replaced = std::ranges::count(request.tables, ChangeKind::kReplace, &TableChange::change);
-    if (replaced == std::ssize(version.content)) version.manifest.meta.clear();
+    if (replaced == std::ssize(version.content) && !request.tables.empty()) version.manifest.meta.clear();
     for (const auto& [key, value] : request.meta) version.manifest.meta[key] = value;
   } else if (!request.restored.empty()) {
     simulator_.Count("tables rolled back alone");
@@ -138,7 +191,8 @@ Checker::Version Checker::Predict(const Intent& intent, const Manifest& manifest
         (source.manifest.held != promotes && !source.promoted))
       simulator_.Fail(manifest.label, " made current what it may not");
     if (promotes && !request.base &&
-        (source.over == 0 ? Content() : versions_.at(source.over).content) != version.content)
+        Without(ever_erased_, source.over == 0 ? Content() : versions_.at(source.over).content) !=
+            Without(ever_erased_, version.content))
       simulator_.Fail(manifest.label, " was promoted over a later change");
     source.promoted |= promotes;
     version = source;
@@ -175,6 +229,7 @@ void Checker::OnPublished(const VersionRecord& record, uint32_t quorum) {
   if (intent.contradictory) simulator_.Fail(manifest.label, " was published with two rows for one ID");
 
   Version version = Predict(intent, manifest);
+  LeaveOutErased(intent, manifest, version);
   if (const auto first = versions_.find(record.content);
       first != versions_.end() && first->second.content == version.content)
     version.origin = first->second.origin;
@@ -315,7 +370,8 @@ void Checker::OnToldPublished(const std::string& key, uint64_t number) {
 
 void Checker::OnToldAborted(const std::string& key, const Status& why) {
   const bool blames_input = why.code() == Code::kInvalidArgument && !intents_.at(key).contradictory;
-  if (blames_input || why.code() == Code::kCorrupt || why.code() == Code::kInternal) {
+  const bool blames_diff = why.message().find("checksums differ") != std::string::npos && has_one_history_;
+  if (blames_input || blames_diff || why.code() == Code::kCorrupt || why.code() == Code::kInternal) {
     simulator_.Fail(key, " failed for no good reason: ", why);
   }
   if (why.code() == Code::kUnknownOutcome || !has_one_history_) return;

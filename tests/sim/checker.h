@@ -43,6 +43,8 @@ class Checker {
 
   // What a publisher is told is true, and stays so.
   void OnToldPublished(const std::string& key, uint64_t number);
+  // It may be told of fewer, if the nodes that counted them have restarted.
+  void OnToldLeftOut(uint64_t number, uint64_t rows);
   // No fault here damages memory or messages, so an abort must not blame the rows unless they contradict.
   void OnToldAborted(const std::string& key, const Status& why);
 
@@ -86,6 +88,8 @@ class Checker {
   uint64_t last_number() const { return versions_.empty() ? 0 : versions_.rbegin()->first; }
   // Of all versions, in order.
   std::vector<uint64_t> Numbers() const;
+  const Content& ContentOf(uint64_t number) const { return versions_.at(number).content; }
+  bool Knows(uint64_t number) const { return versions_.contains(number); }
   // The newest version that a publisher has been told of.
   uint64_t last_confirmed() const { return last_confirmed_; }
 
@@ -96,10 +100,14 @@ class Checker {
     uint64_t origin = 0;  // the version that first had this content
     uint64_t over = 0;    // the origin of the version that was current when it was published
     bool promoted = false;
+    Erased erased;  // the model's, once it was published
+    uint64_t left_out = 0;
   };
 
   void OnPublished(const VersionRecord& record, uint32_t quorum);
   Version Predict(const Intent& intent, const Manifest& manifest);
+  void LeaveOutErased(const Intent& intent, const Manifest& manifest, Version& version);
+  void NoteErasuresWithoutVersions(const Catalog& catalog, uint64_t below);
   bool MayBeDropped(const std::string& model, uint64_t number) const;
   bool MayBeRemoved(const Version& version) const;
   void CheckRetention(const Catalog& catalog);
@@ -119,7 +127,11 @@ class Checker {
 
   std::map<std::string, Intent> intents_;
   std::map<uint64_t, Version> versions_;
-  std::map<uint32_t, uint64_t> current_;          // by the serial of its model
+  std::map<uint32_t, uint64_t> current_;     // by the serial of its model
+  std::map<uint32_t, Erased> erased_;        // likewise, from its first version on
+  std::map<std::string, uint32_t> serials_;  // of the last model with each name
+  Erased ever_erased_;
+  std::set<Uid> erasures_without_versions_;
   std::map<uint64_t, std::string> written_keys_;  // by the number of their version
   std::map<std::string, uint64_t> published_keys_;
   std::set<std::string> aborted_keys_;

@@ -38,4 +38,25 @@ Content Apply(const Intent& publish, Content content) {
   return content;
 }
 
+void Apply(const ErasureEdit& edit, Erased& erased) {
+  if (edit.mode == ErasureMode::kSet) erased.clear();
+  for (const auto& [table, ids] : edit.ids) {
+    if (edit.mode != ErasureMode::kLift) {
+      erased[table].insert(ids.begin(), ids.end());
+    } else if (ids.empty()) {
+      erased.erase(table);
+    } else {
+      for (const uint64_t id : ids) erased[table].erase(id);
+    }
+  }
+}
+
+Content Without(const Erased& erased, Content content) {
+  for (const auto& [table, ids] : erased) {
+    if (!content.contains(table)) continue;
+    for (const uint64_t id : ids) content[table].rows.erase(id);
+  }
+  return content;
+}
+
 }  // namespace sheaf::sim

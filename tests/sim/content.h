@@ -47,4 +47,9 @@ struct Intent {
 // What a publish makes of `content`.
 Content Apply(const Intent& publish, Content content);
 
+using Erased = std::map<std::string, std::set<uint64_t>>;  // by table
+
+void Apply(const ErasureEdit& edit, Erased& erased);
+Content Without(const Erased& erased, Content content);
+
 }  // namespace sheaf::sim

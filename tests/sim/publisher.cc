@@ -12,6 +12,7 @@ namespace {
 constexpr std::array<const char*, 3> kTables = {"ads", "items", "users"};
 constexpr std::array<uint32_t, 3> kRowBytes = {1, 12, 64};
 constexpr std::array<uint32_t, 4> kMinCopies = {0, 2, 2, 3};
+constexpr std::array<double, 3> kLiftedShares = {0, 0.3, 0.3};  // none stands for all
 constexpr uint32_t kMostParts = 3;
 constexpr uint32_t kMostShards = 4;
 constexpr uint32_t kRollbackReach = 3;
@@ -36,6 +37,10 @@ constexpr double kSameRowsChance = 0.3;
 constexpr double kUndoRepeatChance = 0.4;
 constexpr double kRerunChance = 0.08;
 constexpr double kAnyBaseChance = 0.15;
+constexpr double kLiftChance = 0.25;
+constexpr double kErasedShare = 0.08;
+constexpr double kDiffChance = 0.6;
+constexpr double kExportChance = 0.2;
 constexpr double kReplacedShare = 0.7;
 constexpr double kPatchedShare = 0.15;
 
@@ -46,11 +51,36 @@ constexpr Duration kLongestRest = 2s;
 constexpr Duration kDeltaPeriod = 1s;
 constexpr Duration kUsualCommitTime = 150ms;
 
+// What turns the served rows into the whole input.
+TableEdit Difference(const Rows& served, const Rows& input) {
+  TableEdit edit;
+  std::ranges::set_difference(input, served, std::inserter(edit.upserts, edit.upserts.end()));
+  for (const auto& [id, flavour] : served) {
+    if (!input.contains(id)) edit.deletes.insert(id);
+  }
+  return edit;
+}
+
+// For the tables that a diff patches.
+std::map<std::string, Digest> WholesOf(const Intent& intent, const DraftStatus& draft) {
+  std::map<std::string, Digest> wholes;
+  for (const DraftTable& table : draft.tables) {
+    if (!intent.request.diff || table.change != ChangeKind::kPatch) continue;
+    const size_t size = table.entry.shape.row_bytes();
+    Digest& whole = wholes[table.entry.name];
+    for (const auto& [id, flavour] : intent.edits.at(table.entry.name).upserts)
+      whole.Add(id, RowBytes(id, flavour, size).data(), size);
+  }
+  return wholes;
+}
+
 Status WriteRecords(const Intent& intent, const DraftStatus& draft, uint32_t part, bool wrong,
-                    Partitioner& out) {
+                    const Checker& checker, Partitioner& out) {
   for (const DraftTable& table : draft.tables) {
     if (table.change == ChangeKind::kDrop) continue;
-    const TableEdit& edit = intent.edits.at(table.entry.name);
+    TableEdit edit = intent.edits.at(table.entry.name);
+    if (intent.request.diff && table.change == ChangeKind::kPatch)
+      edit = Difference(checker.ContentOf(draft.current->number).at(table.entry.name).rows, edit.upserts);
     const size_t size = table.entry.shape.row_bytes();
     for (const auto& [id, flavour] : edit.upserts) {
       std::string row = RowBytes(id, wrong ? ~flavour : flavour, size);
@@ -92,7 +122,7 @@ void Publisher::Start() {
                             ? std::max<Duration>(taken_at_ + kDeltaPeriod - simulator_.now(), 0ms)
                             : simulator_.Between(0ms, kLongestRest);
   simulator_.After(world_.outside, rest, [this] {
-    if (!retired_) Take(habit_ ? TrainersIntent() : NewIntent());
+    if (!retired_) Take(habit_ == Habit::kEraser ? ErasersIntent() : habit_ ? TrainersIntent() : NewIntent());
   });
 }
 
@@ -215,7 +245,56 @@ Intent Publisher::NewIntent() {
     request.traffic.requests = 1;
     for (const char* table : kTables) request.traffic.ids[table] = random.Below(kMostIdsPerTable);
   }
+  if (world_.erases && request.kind == DraftKind::kPublish) AddErasures(intent);
   return intent;
+}
+
+ErasureEdit Publisher::RandomErasures(bool lifts) {
+  ErasureEdit edit{.mode = lifts ? ErasureMode::kLift : ErasureMode::kAdd,
+                   .salt = Uid::New(simulator_.random())};
+  const std::string certain = simulator_.Pick(kTables);
+  for (const std::string table : kTables) {
+    if (table != certain && simulator_.Chance(0.5)) continue;
+    std::vector<uint64_t>& ids = edit.ids[table];
+    const double share = lifts ? simulator_.Pick(kLiftedShares) : kErasedShare;
+    std::ranges::copy_if(AllIds(), std::back_inserter(ids),
+                         [&](uint64_t) { return simulator_.Chance(share); });
+  }
+  Normalize(edit.ids);
+  return edit;
+}
+
+Intent Publisher::ErasersIntent() {
+  Intent intent = BlankIntent();
+  intent.request.parts = 0;
+  if (rolls_out_) intent.request.model = simulator_.Pick(kModels);
+  intent.request.erasures = RandomErasures(simulator_.Chance(kLiftChance));
+  return intent;
+}
+
+void Publisher::AddErasures(Intent& intent) {
+  BeginDraft& request = intent.request;
+  if (request.model != kDefaultModelName) request.like = kDefaultModelName;
+  if (!request.hold && simulator_.Chance(kExportChance)) request.erasures = RandomErasures(/*lifts=*/false);
+  const auto is_whole = [](const TableChange& table) { return table.change == ChangeKind::kReplace; };
+  const VersionRecord* current = world_.checker.newest().Current(request.model);
+  if (current == nullptr || intent.contradictory || !std::ranges::all_of(request.tables, is_whole) ||
+      !world_.checker.Knows(current->manifest.number) || !simulator_.Chance(kDiffChance))
+    return;
+  // It keeps most of the served rows, so that it sends only a few.
+  request.diff = true;
+  request.parts = 1;
+  request.lanes.reset();
+  request.whole_lanes = false;
+  const Content& served = world_.checker.ContentOf(current->manifest.number);
+  for (TableChange& table : request.tables) {
+    if (!served.contains(table.name)) continue;
+    table.shape = served.at(table.name).shape;
+    for (const auto& [id, flavour] : served.at(table.name).rows) {
+      if (simulator_.Chance(kReplacedShare)) intent.edits[table.name].upserts[id] = flavour;
+    }
+    table.upserts = intent.edits[table.name].upserts.size();
+  }
 }
 
 Intent Publisher::TrainersIntent() {
@@ -322,8 +401,8 @@ void Publisher::Attempt() {
 
 void Publisher::Begin() {
   const BeginDraft& request = intent_->request;
-  Ask(request.kind == DraftKind::kRebalance ? kBeginRebalance : kBeginDraft, Encode(request),
-      [this](const DraftStatus& draft) {
+  Ask(request.kind == DraftKind::kRebalance || request.erasures ? kBeginRebalance : kBeginDraft,
+      Encode(request), [this](const DraftStatus& draft) {
         if (draft.phase == DraftPhase::kWaiting)
           return simulator_.After(life_, kRetryPause, [this] { Begin(); });
         const bool writes = draft.phase == DraftPhase::kOpen && draft.kind == DraftKind::kPublish;
@@ -341,6 +420,9 @@ void Publisher::WritePart(const DraftStatus& draft, uint32_t part) {
     commit_sent_ = true;
     return AwaitOutcome(kCommitDraft, ref);
   }
+  // A diff reads what it compares with, so some node must have shown that.
+  if (intent_->request.diff && draft.current && !world_.checker.Knows(draft.current->number))
+    return simulator_.After(life_, kRetryPause, [this] { Begin(); });
   // A commit that is still on its way would rightly publish them.
   const bool wrong = !commit_sent_ && Mischief(kWrongRowsChance);
   const auto upload = std::make_shared<Upload>(Upload{draft, part, Uid::New(simulator_.random()), wrong});
@@ -357,7 +439,7 @@ void Publisher::WritePart(const DraftStatus& draft, uint32_t part) {
                             }
                             return Status();
                           });
-  SHEAF_CHECK(WriteRecords(*intent_, draft, part, wrong, partitioner).ok());
+  SHEAF_CHECK(WriteRecords(*intent_, draft, part, wrong, world_.checker, partitioner).ok());
   upload->open_streams = upload->streams.size();
   for (Stream& stream : upload->streams) Pump(upload, stream);
 }
@@ -391,7 +473,9 @@ void Publisher::OnUploaded(const Upload& upload) {
   const FinishPart request{ref,
                            upload.part,
                            {.upload = upload.id, .opened = draft.ticket},
-                           {{.upserts = {.checksum = upload.wrong}}}};
+                           {{.upserts = {.checksum = upload.wrong}}},
+                           {},
+                           WholesOf(*intent_, draft)};
   if (upload.wrong) {
     // A copy of the call that a stalled link delivers about when the part has been written again.
     simulator_.After(life_, simulator_.Between(0ms, kUsualCommitTime), [this, request] {
@@ -437,7 +521,9 @@ void Publisher::Ask(uint16_t type, const Bytes& request, const StatusTask& undec
       End(draft.error);
     } else if (draft.phase == DraftPhase::kPublished ||
                (draft.phase == DraftPhase::kWarming && !is_steady())) {
+      if (draft.hold && intent_->request.tables.empty()) return End({});  // It made no version.
       world_.checker.OnToldPublished(draft.key, draft.number);
+      world_.checker.OnToldLeftOut(draft.number, draft.left_out);
       Remember(draft.number);
       End({});
     } else {

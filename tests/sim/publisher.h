@@ -20,6 +20,7 @@ class Publisher {
   enum class Habit : uint8_t {
     kErratic,  // any count of copies, and now and then a rollback of one table
     kSteady,   // a delta each second, with two copies and no mischief
+    kEraser,   // erases IDs, and lifts that
   };
   // Before Start: its intents are an online trainer's.
   void Train(Habit habit) { habit_ = habit; }
@@ -53,6 +54,10 @@ class Publisher {
   Intent Replacement(const std::string& table);
   Intent NewIntent();
   Intent TrainersIntent();
+  Intent ErasersIntent();
+  ErasureEdit RandomErasures(bool lifts);
+  // In runs with erasures: makes it a diff, a successor, or the publish of an export.
+  void AddErasures(Intent& intent);
   // True if that makes the whole intent.
   bool ChooseRollout(BeginDraft& request);
   void AskForWholeLanes(BeginDraft& request);

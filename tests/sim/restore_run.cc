@@ -20,6 +20,7 @@ class RestoreRun {
   RestoreRun(uint64_t seed, bool print) : world_(seed, print) {}
 
   RunResult Play() {
+    if (world_.erases) publishers_.back().Train(Publisher::Habit::kEraser);
     for (Publisher& publisher : publishers_) publisher.Start();
     reader_.Start();
     if (simulator_.Chance(0.6)) nemesis_.Start();

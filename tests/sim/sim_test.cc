@@ -36,6 +36,13 @@ TEST(Simulation, KeepsEveryPromiseThroughRollouts) {
     EXPECT_GT(counts[what], 0) << what;
 }
 
+TEST(Simulation, KeepsErasedRowsOut) {
+  auto counts = ExpectToPass(kFirstErasureSeed, 21);
+  for (const char* what : {"erasures", "erasures beside rows", "lifts", "erased rows left out: publish",
+                           "erased rows left out: rollback", "rows left out: told"})
+    EXPECT_GT(counts[what], 0) << what;
+}
+
 TEST(Simulation, GivesNoNumberTwiceThroughRestores) {
   auto counts = ExpectToPass(kFirstRestoreSeed, 15);
   for (const char* what : {"cold starts", "restores of all disks", "restores of some disks, mixed",

@@ -64,6 +64,8 @@ class Run {
     for (const char* name : {"alpha", "beta"}) publishers_.emplace_back(world_, name, rolls_out_);
     for (int i = 0; has_trainers_ && i < kTrainers; ++i)
       publishers_.emplace_back(world_, Cat("trainer", i)).Train(Publisher::Habit::kErratic);
+    if (world_.erases)
+      publishers_.emplace_back(world_, "eraser", rolls_out_).Train(Publisher::Habit::kEraser);
     for (const char* model : std::span(kModels).first(rolls_out_ ? kModels.size() : 1))
       readers_.emplace_back(world_, model);
   }
@@ -374,6 +376,14 @@ class Run {
       std::set<CopyKey> extra = node->CopiesOnDisk();
       std::vector<std::string> files = *node->disk().List();
       std::erase_if(files, [](const std::string& file) { return file.starts_with(kPageFilePrefix); });
+      std::set<uint64_t> erased_pages;
+      std::erase_if(files, [&](std::string_view file) {
+        if (!file.starts_with(kErasedFilePrefix)) return false;
+        erased_pages.insert(ParseNumber<uint64_t>(file.substr(kErasedFilePrefix.size())).value_or(0));
+        return true;
+      });
+      if (erased_pages != ErasedPagesOf(catalog))
+        return Cat(node->name(), " has other pages of erased IDs than the catalog");
       if (extra.empty() && (!std::ranges::all_of(files, IsRecord) || files.size() > kRecordFiles.size() + 1))
         return Cat(node->name(), " keeps files: ", JoinNames(files));
       for (const Duty& duty : ListDuties(catalog, node->name())) {
@@ -412,10 +422,21 @@ uint64_t FeatureSeed(uint64_t seed) {
                                                kFirstHandoverSeed,
                                                kFirstHandoverSeed,
                                                kFirstHandoverSeed};
+  constexpr std::array<uint64_t, 7> kErasureRanges = {0,
+                                                      kFirstRolloutSeed,
+                                                      kFirstOldDiskSeed,
+                                                      kFirstReadErrorSeed,
+                                                      kFirstMemorySeed,
+                                                      kFirstRestoreSeed,
+                                                      kFirstTrainerSeed};
+  if (seed >= kFirstErasureSeed)
+    return kErasureRanges[seed % kErasureRanges.size()] + (seed % kSeedsThatDiffer);
   return seed < kFirstWholeLanesSeed ? seed : kRanges[seed % kRanges.size()] + (seed % kSeedsThatDiffer);
 }
 
 RunResult Simulate(uint64_t seed, bool print) {
+  if (FeatureSeed(seed) / kFirstRolloutSeed == kFirstRestoreSeed / kFirstRolloutSeed)
+    return SimulateRestores(seed, print);
   if (const uint64_t like = FeatureSeed(seed); like != seed && like < kFirstHandoverSeed)
     return Run(seed, like, print).Play();
   if (seed >= kFirstHandoverSeed) return SimulateHandovers(seed, print);
@@ -423,7 +444,7 @@ RunResult Simulate(uint64_t seed, bool print) {
   if (seed >= kFirstTrainerSeed) return Run(seed, seed, print).Play();
   if (seed >= kFirstLeftOutSeed) return SimulateLeftOutNodes(seed, print);
   if (seed >= kFirstCloneSeed) return SimulateClone(seed, print);
-  return seed >= kFirstRestoreSeed ? SimulateRestores(seed, print) : Run(seed, seed, print).Play();
+  return Run(seed, seed, print).Play();
 }
 
 }  // namespace sheaf::sim

@@ -31,9 +31,11 @@ inline constexpr uint64_t kFirstOnlineSeed = 8'500'000;
 inline constexpr uint64_t kFirstHandoverSeed = 9'000'000;
 // From this one on, plans have whole lanes, which come and go.
 inline constexpr uint64_t kFirstWholeLanesSeed = 10'000'000;
+// From this one on, IDs are erased and lifted too, and some rebuilds are diffs.
+inline constexpr uint64_t kFirstErasureSeed = 11'000'000;
 
 // A seed of the range whose features the run has. Those with whole lanes take the first five ranges, trainers
-// and handovers in turn.
+// and handovers in turn. Those with erasures take the first six, and trainers.
 uint64_t FeatureSeed(uint64_t seed);
 
 struct RunResult {

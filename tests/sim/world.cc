@@ -24,6 +24,7 @@ constexpr Duration kRecoveryLimit = 90s;
 constexpr Duration kEtcdTick = 200ms;
 constexpr Duration kCallTimeout = kControlHold + 1s;
 constexpr Duration kRetryPause = 100ms;
+constexpr uint64_t kSeedsPerErasingLanes = 5;
 
 }  // namespace
 
@@ -42,7 +43,9 @@ Shape World::DrawShape() {
 }
 
 World::World(uint64_t seed, bool print, const std::optional<Shape>& given)
-    : has_whole_lanes(seed >= kFirstWholeLanesSeed),
+    : erases(seed >= kFirstErasureSeed),
+      has_whole_lanes(seed >= kFirstWholeLanesSeed &&
+                      (!erases || (!given && seed % kSeedsPerErasingLanes == 0))),
       splits_plans(!given && !has_whole_lanes && seed % kSeedsPerSplittingWorld == 0),
       stages_saves(!given && seed % 2 == 1),
       simulator(seed, print) {

@@ -48,6 +48,7 @@ struct World {
   // As in Checker.
   void ExpectLostHistories();
 
+  const bool erases;
   const bool has_whole_lanes;
   const bool splits_plans;  // whether the planner takes any chance to split a plan
   const bool stages_saves;  // whether etcd takes so few writes at once that most saves need several

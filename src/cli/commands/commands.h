@@ -10,6 +10,7 @@ void AddCertsCommand(Command& parent);
 void AddClientCommands(Command& parent);
 void AddClusterCommands(Command& parent);
 void AddDraftCommands(Command& parent);
+void AddEraseCommand(Command& parent);
 void AddExplainCommand(Command& parent);
 void AddExportCommand(Command& parent);
 void AddMirrorCommand(Command& parent);

@@ -6,6 +6,7 @@
 #include "cli/commands/common.h"
 #include "cli/commands/publishing.h"
 #include "cli/json.h"
+#include "input/export_format.h"
 
 namespace sheaf {
 namespace {
@@ -16,6 +17,7 @@ struct DraftFlags : ClusterFlags {
   std::vector<std::string> tables;  // begin
   std::vector<std::string> drop;
   std::vector<std::string> meta;
+  std::string erased;
   DraftSpec spec;
   uint32_t idle_timeout_s = static_cast<uint32_t>(spec.idle_timeout.count());
   bool delta = false;
@@ -32,6 +34,9 @@ Status Begin(const DraftFlags& flags) {
   spec.options.key = flags.key;
   SHEAF_ASSIGN(spec.options.meta, ParseMetadata(flags.meta));
   spec.idle_timeout = std::chrono::seconds(flags.idle_timeout_s);
+  if (!flags.erased.empty()) {
+    SHEAF_ASSIGN(spec.options.erased, ReadExportErasures(flags.erased));
+  }
   for (const std::string& text : flags.tables) {
     SHEAF_ASSIGN(spec.tables.emplace_back(), ParseTable(text, flags.delta));
     spec.tables.back().rows_are_estimate = flags.estimated_rows;
@@ -100,6 +105,8 @@ void AddDraftCommands(Command& parent) {
       .Required("--parts", &flags.spec.parts, "How many parts the commit needs")
       .Option("--delta", &flags.delta, "Patch the tables instead of replacing them")
       .Option("--drop", &flags.drop, "Remove this table; may be repeated")
+      .Option("--erased", &flags.erased,
+              "An export's sheaf-erased.json, to erase those IDs in the same version")
       .Option("--estimated-rows", &flags.estimated_rows,
               "ROWS is only about right, so the commit does not check it")
       .Option("--idle-timeout-s", &flags.idle_timeout_s, "Discard the draft if nobody writes for this long");

@@ -21,6 +21,7 @@ int main(int argc, char** argv) {
   AddMirrorCommand(root);
   AddPlanCommand(root);
   AddRepublishCommands(root);
+  AddEraseCommand(root);
   AddModelCommands(root);
   AddStatusCommands(root);
   AddHistoryCommand(root);

@@ -79,9 +79,12 @@ Json MetadataJson(const Metadata& meta) {
 
 Json ModelsJson(const std::vector<ModelStatus>& models) {
   Json list = Json::Array();
-  for (const ModelStatus& model : models)
-    list.Push(
-        Json::Object({{"name", model.name}, {"version", model.version}, {"meta", MetadataJson(model.meta)}}));
+  for (const ModelStatus& model : models) {
+    Json entry =
+        Json::Object({{"name", model.name}, {"version", model.version}, {"meta", MetadataJson(model.meta)}});
+    if (model.erased_ids > 0) entry.Set("erased_ids", model.erased_ids);
+    list.Push(entry);
+  }
   return list;
 }
 

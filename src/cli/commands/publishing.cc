@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "base/thread.h"
+#include "cli/json.h"
 
 namespace sheaf {
 namespace {
@@ -190,7 +191,8 @@ bool StopRequested() { return stop_requested; }
 void PrintPublished(const ClusterFlags& flags, const Published& published) {
   if (published.repeated)
     std::cerr << "an earlier attempt with this key made this version; nothing new was published\n";
-  PrintVersion(flags, published.version);
+  if (!flags.json || published.erased_rows == 0) return PrintVersion(flags, published.version);
+  PrintJson(Json::Object({{"version", published.version}, {"erased_rows", published.erased_rows}}));
 }
 
 }  // namespace sheaf

@@ -86,6 +86,8 @@ Status RunRecover(const RecoverFlags& flags) {
   const bool decides =
       !request.accept_loss.empty() || request.next_version || !request.discard_histories.empty();
   if (decides) SHEAF_TRY(control->Decide(request));
+  if (decides)
+    std::cerr << "note: any erasure in a version that was lost is lost too: repeat the recent ones\n";
   SHEAF_ASSIGN(const ClusterStatus status, decides ? SettledStatus(*control) : control->GetStatus());
   if (const Status known = CheckKnowsVersions(status); !known.ok())
     std::cerr << Cat("warning: versions may exist that are not shown: ", known.message(), "\n");

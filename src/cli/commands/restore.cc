@@ -61,6 +61,7 @@ Status RunRestore(const RestoreFlags& flags) {
   const std::optional<Catalog>& catalog = *stamped;
   const uint64_t version =
       catalog && !catalog->versions.empty() ? catalog->versions.back().manifest.number : 0;
+  std::cerr << "note: IDs that were erased after the snapshot are served again: repeat those erasures\n";
   if (flags.json) {
     PrintJson(Json::Object({{"id", founding.ToString()}, {"version", version}}));
   } else {

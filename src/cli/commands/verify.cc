@@ -27,12 +27,14 @@ void PrintVerdicts(const Verification& result, bool json) {
                               {"checked", verdict.checked},
                               {"different", verdict.different},
                               {"missing", verdict.missing},
+                              {"erased", verdict.erased},
                               {"not_deleted", verdict.not_deleted},
                               {"extra", verdict.extra},
                               {"problems", verdict.problems}}));
     if (json) continue;
     const uint64_t wrong = verdict.different + verdict.missing + verdict.not_deleted;
-    std::cout << verdict.table << ": " << verdict.checked << " rows checked, " << wrong << " wrong\n";
+    std::cout << verdict.table << ": " << verdict.checked << " rows checked, " << wrong << " wrong"
+              << (verdict.erased > 0 ? Cat(", ", verdict.erased, " erased") : "") << "\n";
     for (const std::string& problem : verdict.problems) std::cout << "  " << problem << "\n";
   }
   if (json) {

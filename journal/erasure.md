@@ -1,0 +1,40 @@
+# Every node has the whole list of erased IDs, and each seal applies it
+
+2027-01-10. Code: `src/control/erasure_rules.h`, `erasure_book.h`, `src/shard/erased_shelf.h`, `src/store/local_store_erasure.cc`.
+
+**Problem.** A model tester deleted one user. That aborted a running delta, and the next rebuild brought the user back, as did a rollback. An erasure must outlast anything that a later version can be made from, at no cost to lookups.
+
+## Where the rows are taken out
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| At each lookup | It costs every lookup, changes existing versions under caches, and leaves the bytes and checksums as they were. |
+| In the publisher | It misses drafts that began earlier, rollbacks, promotions and 0.2.0's writers, and shows the list to every trainer. |
+| As rows reach a node | It misses the same drafts and rollbacks, and the writers' tallies would no longer match. |
+| **At the seal** | **Chosen.** Every version passes through one, and a draft that is overtaken is sealed again anyway. The deletes are one more layer, so loading, repair and compaction know nothing of them. |
+
+## Where the list lives
+
+The first guess was rows of a hidden table, which shards would replicate, repair and move for nothing. It failed on paper, because the list belongs to the model and rows belong to a version.
+
+| Option | Verdict |
+|---|---|
+| A hidden table, placed like its own | A rebuild may choose new lanes, a rollback may go to another plan, a successor has its own, and a table may return in another class. Each would need a rebalance of the list in the middle of its draft. A lost shard would take its part, so the rebuild that mends it would bring those users back. |
+| A hidden table, whole on each shard | A new shard, a successor's nodes and a wiped shard have no base to carry it from, so it needs a fetch of its own after all. And 50 files go through a manifest's tables. |
+| A hidden model | It takes version numbers, needs lanes before a cluster can grow, and must be kept out of views, metrics and status. |
+| In the catalog | 8 MB in each of 40 saves a second, and in etcd. |
+| **Pages that the catalog names, on every node** | **Chosen.** No plan matters, a successor inherits by copying names, and any one disk has it all. They travel in heartbeats, as [pages of keys](a-days-keys.md) do. |
+
+The price is 8 bytes an ID on every node, and that the leader sends a new list to each: 4.3 GB for a million IDs at 540 nodes, or 22 s at its pace of 200 MB/s. That is arithmetic, and was not run.
+New IDs are merged with the last pages while those are at most twice as long, up to 32,768 IDs. So a small erasure usually sends a few hundred bytes, and a million IDs are about 40 names in the catalog.
+Each page has a random salt. Without one, the checksum of a page with one ID would be that ID in disguise.
+
+## What was not obvious
+
+- **A diff.** It sends no row that it has seen served. If an erasure removes one meanwhile, nobody has that row to add to the checksum of the whole input, and the commit would fail. So a diff is sealed on the version that it compared with. That is also right if the ID is lifted again before the commit.
+- **A rebuild's second seal.** The store finds a table that it has already built by its chain of layers, and the layer of deletes hid it. The table would have been built twice, in twice the memory. The draft now keeps it as it was before the filter.
+- **A model with only held versions** is the usual state of tomorrow's successor, and has no version to erase from. A held copy for each erasure would never retire. So there the list changes with no version, once two replicas of each shard have the pages.
+- **No retry key.** A key must be refused for other IDs, which needs their fingerprint in the catalog, and 32 bits are enough to find one small ID. Repeating an erasure is harmless instead.
+- **An export needs no controller**, so nodes answer for the list too.
