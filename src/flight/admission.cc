@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/beat.h"
 #include "flight/tuning.h"
 
 namespace sheaf {
@@ -41,7 +42,8 @@ void Admission::Add(Lookups& lookups, const Routes& routes) {
     cycle_began_ = timetable_.last_departure.load(std::memory_order_relaxed);
     leave_by_ = kNever;
   }
-  leave_by_ = std::min(leave_by_, lookup.arrived + (LongestWait(lookup) / 2));
+  leave_by_ =
+      std::min(leave_by_, lookup.arrived + ((lookup.deadline - lookup.arrived) / tuning::kTimePerCycle));
   boarding_bytes_ += lookup.admitted_bytes;
   boarding_patience_ += std::min(lookup.patience, tuning::kBoardingWindow);
   boarding_.splice(boarding_.end(), lookups, lookups.begin());
@@ -51,10 +53,10 @@ void Admission::Add(Lookups& lookups, const Routes& routes) {
 // does not undo the merging for all.
 Time Admission::DepartureTime(size_t flights_under_way) const {
   if (!held_.empty() || boarding_bytes_ >= tuning::kFullFlightBytes) return {};
-  const int factor = timetable_.last_was_merged.load(std::memory_order_relaxed) ? 2 : 1;
-  const Duration cycle = std::max(factor * boarding_patience_ / std::ssize(boarding_),
+  const bool merges = timetable_.last_was_merged.load(std::memory_order_relaxed);
+  const Duration cycle = std::max((merges ? 2 : 1) * boarding_patience_ / std::ssize(boarding_),
                                   flights_under_way >= tuning::kQuietFlights ? tuning::kBoardingWindow : 0ns);
-  return std::min(cycle_began_ + cycle, leave_by_);
+  return std::min(merges ? NextBeat(cycle_began_, cycle) : cycle_began_ + cycle, leave_by_);
 }
 
 Lookups Admission::TakeDeparting(size_t flights_under_way, Time now, Answers& refused) {

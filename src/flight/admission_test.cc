@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/beat.h"
 #include "base/test_memory_limit.h"
 #include "flight/tuning.h"
 
@@ -98,6 +99,7 @@ TEST_F(AdmissionTest, NoLookupSpendsMuchOfItsTimeWaitingForCompany) {
 
 TEST_F(AdmissionTest, PatientLookupsWaitLongerOnlyWhileFlightsGatherSeveral) {
   patience_ = 500us;
+  now_ = NextBeat(now_, 1ms) + 500us;
   Offer();
   FinishLast();
   for (const auto& [lookups, cycle] : {std::pair{4, 500us}, std::pair{1, 1000us}, std::pair{1, 500us}}) {

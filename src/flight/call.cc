@@ -171,7 +171,8 @@ void Call::SendTo(uint32_t slot, Time now) {
   const bool is_to_a_router = is_routed() || slot >= choices_.usual.size();
   const Duration time = flight_.TimeFor(is_to_a_router, now);
   // The first may still be in a link's queue.
-  message_ = message_.empty() ? flight_.rows().Encode(number_, time, flight_.patience(), flight_.share_sent())
+  message_ = message_.empty() ? flight_.rows().Encode(number_, time, flight_.PatienceFor(is_to_a_router),
+                                                      flight_.share_sent())
                               : WithRemainingTime(message_, time);
   wait_ = {.kind = is_to_a_router ? PeerKind::kRouter : PeerKind::kNode,
            .bytes = flight_.rows().RowBytesOf(number_),

@@ -29,8 +29,8 @@ bool Confirmer::HasAsked(PeerId peer) const {
 }
 
 void Confirmer::Ask(PeerId peer, uint32_t shard, Time now, bool is_hedge) {
-  const Bytes call =
-      flight_.rows().EncodeQuestion(shard, flight_.TimeFor(shard == kAnyShard, now), flight_.patience());
+  const Bytes call = flight_.rows().EncodeQuestion(shard, flight_.TimeFor(shard == kAnyShard, now),
+                                                   flight_.PatienceFor(shard == kAnyShard));
   const auto slot = static_cast<uint32_t>(questions_.size());
   questions_.push_back({peer, true, now, Load<ShardCallHeader>(call.data())});
   last_kind_ = flight_.context().contacts[peer].kind;

@@ -83,6 +83,7 @@ void Flight::Launch(Duration patience, Time now) {
   for (uint32_t number = 0; number < batch_->call_count(); ++number) {
     const uint32_t shard = batch_->ShardOf(number);
     const size_t turn = shard == kAnyShard ? context_.paths.TakeRouterTurn(now) : 0;
+    calls_a_router_ |= shard == kAnyShard;
     calls_.emplace_back(*this, number, shard, ranking_->ChoicesFor(shard, skips_routers_, turn));
   }
   context_.counters.calls.Add(calls_.size());
@@ -132,6 +133,12 @@ Time Flight::GiveUpAt(Time now) const {
 // A router gives up a little early, so that its part or its reason arrives in time.
 Duration Flight::TimeFor(bool router, Time now) const {
   return router ? LessHandOver(latest_deadline_ - now) : latest_deadline_ - now;
+}
+
+// A router's cycle takes twice the patience, and it then calls nodes itself. So the nodes lose the flight
+// nothing by taking as long.
+Duration Flight::PatienceFor(bool router) const {
+  return !router && calls_a_router_ ? 2 * patience_ : patience_;
 }
 
 Duration Flight::QuestionInterval() const {

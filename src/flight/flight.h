@@ -116,7 +116,6 @@ class Flight {
   Time wanted_by(Time now) const { return earliest_deadline_ > now ? earliest_deadline_ : latest_deadline_; }
   Time half_answered_at() const { return half_answered_at_; }
   Time doubted_at() const { return doubted_at_; }
-  Duration patience() const { return patience_; }
   bool skips_routers() const { return skips_routers_; }
   bool is_owed_rows() const { return is_owed_rows_; }
   // Whether its calls end once their servers have long been lost, and not only at the deadline.
@@ -127,6 +126,7 @@ class Flight {
   // For a call that has nowhere to go from `now`.
   Time GiveUpAt(Time now) const;
   Duration TimeFor(bool router, Time now) const;
+  Duration PatienceFor(bool router) const;
   Duration QuestionInterval() const;
   // One of the member's calls that has no answer, or null. If some are open and some have failed, one of
   // those that decide its fate.
@@ -164,6 +164,7 @@ class Flight {
   bool has_news_ = false;
   bool is_held_up_ = false;  // its timer has fired
   bool is_in_the_way_ = false;
+  bool calls_a_router_ = false;
   Need need_ = Need::kAnyReply;  // the most that a lookup has
   Word word_ = Word::kNone;
   const std::shared_ptr<Batch> batch_;

@@ -99,6 +99,8 @@ inline constexpr Duration kLongestDoubt = 5s;
 // Servers may hold a call for these shares of its time, and of the gap between a reader's flights.
 inline constexpr int kTimePerPatience = 12;
 inline constexpr int kGapPerPatience = 6;
+// No lookup waits for company for more than one part in so many of its time.
+inline constexpr int kTimePerCycle = 5;
 // With so many flights under way, a reader is busy: further lookups wait for company, for the window at most.
 inline constexpr size_t kQuietFlights = 2;
 inline constexpr Duration kBoardingWindow = 1ms;

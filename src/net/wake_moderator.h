@@ -5,25 +5,23 @@
 #include <optional>
 #include <utility>
 
-#include "base/clock.h"
+#include "base/beat.h"
 
 namespace sheaf {
 
 // Waking a thread costs about as much as answering a call. So while calls come oftener than the time that
-// their callers would gladly wait, the thread looks at its sockets once in that time. A caller that waits for
-// each answer before it asks again offers no patience, and so is never slowed by its own traffic.
+// their callers would gladly wait, the thread looks at its sockets on a beat of that time. A caller that
+// waits for each answer before it asks again offers no patience, and so is never slowed by its own traffic.
 class WakeModerator {
  public:
-  static constexpr Duration kMostPatience = 1ms;
-
   // For each call. Returns until when to leave the sockets alone after the turn that began at `turn`.
   std::optional<Time> OnCall(Time turn, Duration patience) {
-    const Duration gap = std::min<Duration>(turn - turn_, 4 * kMostPatience);
-    if (std::exchange(turn_, turn) != turn) patience_ = kMostPatience;
+    const Duration gap = std::min<Duration>(turn - turn_, 2 * kLongestBeat);
+    if (std::exchange(turn_, turn) != turn) patience_ = kLongestBeat;
     patience_ = std::min(patience_, patience);
     mean_gap_ += (gap - mean_gap_) / kMemory;
     if (mean_gap_ >= patience_) return std::nullopt;
-    return turn + patience_;
+    return NextBeat(turn, patience_);
   }
 
  private:
@@ -31,7 +29,7 @@ class WakeModerator {
 
   Time turn_;
   Duration patience_{};  // the least in this turn
-  Duration mean_gap_ = kMostPatience;
+  Duration mean_gap_ = kLongestBeat;
 };
 
 }  // namespace sheaf

@@ -5,9 +5,9 @@
 namespace sheaf {
 namespace {
 
-// What the last of many calls, `gap` apart, is told.
+// What the last of many calls, `gap` apart, is told. It comes on a beat.
 std::optional<Duration> RestAfter(WakeModerator& moderator, Duration gap, Duration patience) {
-  Time now = Time() + 1h;
+  Time now = Time() + 1h - (201 * gap);
   for (int i = 0; i < 200; ++i) moderator.OnCall(now += gap, patience);
   const std::optional<Time> until = moderator.OnCall(now += gap, patience);
   return until ? std::optional(*until - now) : std::nullopt;
@@ -15,10 +15,10 @@ std::optional<Duration> RestAfter(WakeModerator& moderator, Duration gap, Durati
 
 TEST(WakeModerator, RestsOnlyWhileCallsAreFrequentAndPatient) {
   WakeModerator frequent, rare, impatient, overgenerous;
-  EXPECT_EQ(RestAfter(frequent, 200us, 800us), 800us);
+  EXPECT_EQ(RestAfter(frequent, 200us, 500us), 500us);
   EXPECT_EQ(RestAfter(rare, 3ms, 800us), std::nullopt);
   EXPECT_EQ(RestAfter(impatient, 20us, 0us), std::nullopt);
-  EXPECT_EQ(RestAfter(overgenerous, 200us, 1h), WakeModerator::kMostPatience);
+  EXPECT_EQ(RestAfter(overgenerous, 200us, 1h), kLongestBeat);
 }
 
 TEST(WakeModerator, TheLeastPatientCallOfATurnDecides) {
@@ -27,7 +27,7 @@ TEST(WakeModerator, TheLeastPatientCallOfATurnDecides) {
   const Time turn = Time() + 1h + 21ms;
   EXPECT_EQ(moderator.OnCall(turn, 500us), turn + 500us);
   EXPECT_EQ(moderator.OnCall(turn, 1ms), turn + 500us);
-  EXPECT_EQ(moderator.OnCall(turn + 500us, 1ms), turn + 1500us);
+  EXPECT_EQ(moderator.OnCall(turn + 500us, 1ms), turn + 1ms);
 }
 
 }  // namespace
