@@ -1,7 +1,5 @@
 #include "shard/serve_call.h"
 
-#include <ctime>
-
 #include "model/governor.h"
 #include "model/load_meter.h"
 #include "model/shard_call.h"
@@ -20,19 +18,13 @@ thread_local LoadMeter meter;
 thread_local Governor governor;
 thread_local LargeCalls<Call> large_calls;
 
-Duration ThreadCpuTime() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return (time.tv_sec * 1s) + (time.tv_nsec * 1ns);
-}
-
 void Serve(const Call& call) {
   const Responder& responder = call.responder;
   const auto header = ShardCallHeader::Peek(call.payload);
   const Time now = Now();
   const Duration waited = now - responder.arrived();
   if (header.id_count > 0 && header.is_a_read()) governor.OnCall(now, waited, header);
-  const ThreadLoad load{.crowded = meter.IsCrowded(now, ThreadCpuTime), .advice = governor.advice()};
+  const ThreadLoad load{.crowded = meter.IsCrowded(now, TimesOfThisThread), .advice = governor.advice()};
   Result<Bytes> reply =
       call.reads->Answer(call.payload, waited, load, responder.models(), responder.connection_id());
   if (reply.status().code() == Code::kDeadlineExceeded && header.share_sent != 0)

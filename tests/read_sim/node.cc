@@ -41,14 +41,16 @@ void Node::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond r
   loop.unread.push_back(std::move(call));
   if (std::exchange(loop.is_awake, true)) return;
   const Duration doze = std::max<Duration>(loop.dozes_until - loop.machine->now(), 0ns);
+  loop.ready_at = loop.machine->now() + doze;
   loop.machine->RunAfter(process.life, doze, [this, &loop] { TakeTurn(loop); });
 }
 
 void Node::TakeTurn(Loop& loop) {
   const Time began = loop.machine->now();
+  loop.times.kept_waiting += std::max<Duration>(began - std::exchange(loop.ready_at, kNever), 0ns);
   const Duration work = loop.large.empty() ? wake_work_ : 1us;
   loop.machine->Spend(work);
-  loop.worked += work;
+  loop.times.worked += work;
   for (const Call& call : std::exchange(loop.unread, {})) {
     loop.dozes_until = loop.moderator.OnCall(began, PatienceOf(call.payload)).value_or(began);
     const size_t rows = RealRowsOf(*ShardCall::Parse(call.payload));
@@ -65,7 +67,7 @@ void Node::TakeTurn(Loop& loop) {
 
 Duration Node::worked() const {
   Duration sum{};
-  for (const Loop& loop : loops_) sum += loop.worked;
+  for (const Loop& loop : loops_) sum += loop.times.worked;
   return sum;
 }
 
@@ -76,12 +78,12 @@ void Node::Serve(Loop& loop, const Call& waiting) {
   const Time began = loop.machine->now();
   if (!refusal.ok()) return respond(refusal, 0);
   const Duration waited = began - arrived;
-  const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.worked; });
+  const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.times; });
   if (asked.id_count > 0) loop.governor.OnCall(began, waited, asked);
   loop.machine->Spend(std::chrono::duration_cast<Duration>(call_work_ * slowness *
                                                            (asked.IsLateAfter(waited) ? kLateCallsCost : 1)));
   if (asked.IsLateAfter(waited)) {
-    loop.worked += loop.machine->now() - began;
+    loop.times.worked += loop.machine->now() - began;
     if (asked.share_sent != 0)
       return respond(ShardReplyHeader::LateReply(asked, waited, loop.governor.advice()), 0);
     return respond(Status(Code::kDeadlineExceeded, "it was read too late"), 0);
@@ -93,7 +95,7 @@ void Node::Serve(Loop& loop, const Call& waiting) {
     return respond(Status(Code::kVersionUnavailable, "not held"), 0);
   loop.machine->Spend(kGatherPerRow * RealRowsOf(call));
   respond(Gather(call, *version, waited, {crowded, loop.governor.advice()}), RealRowsOf(call));
-  loop.worked += Network::WorkFor(RealRowsOf(call) * sizeof(uint64_t)) + (loop.machine->now() - began);
+  loop.times.worked += Network::WorkFor(RealRowsOf(call) * sizeof(uint64_t)) + (loop.machine->now() - began);
 }
 
 // An ID of another shard comes out missing, which the ranker's check finds.

@@ -47,7 +47,8 @@ class Node final : public Server {
     Governor governor;
     LargeCalls<Call> large;
     bool is_awake = false;
-    Duration worked{};
+    Time ready_at;  // for its next turn
+    ThreadTimes times;
   };
 
   Loop& LoopOf(uint64_t caller);
