@@ -14,14 +14,16 @@ using Task = sim::Simulator::Task;
 // One core and one link. Tasks run in the order that they became ready.
 class Machine {
  public:
-  Machine(sim::Simulator& simulator, double link_bytes_per_s)
-      : simulator_(simulator), link_bytes_per_s_(link_bytes_per_s) {}
+  Machine(sim::Simulator& simulator, double link_bytes_per_s, Duration clock_offset)
+      : simulator_(simulator), link_bytes_per_s_(link_bytes_per_s), clock_offset_(clock_offset) {}
 
   void Run(const sim::LifeHandle& life, Task task);
   void RunAfter(const sim::LifeHandle& life, Duration delay, Task task);
   // From a task.
   void Spend(Duration work) { busy_until_ += work; }
   Time now() const { return busy_until_; }
+  // Of its own clock from the simulation's. Machines do not share a beat.
+  Duration clock_offset() const { return clock_offset_; }
   // When the last of the bytes has left. Socket buffers take whatever the link cannot.
   Time Transmit(size_t bytes);
 
@@ -30,6 +32,7 @@ class Machine {
 
   sim::Simulator& simulator_;
   const double link_bytes_per_s_;
+  const Duration clock_offset_;
   const sim::LifeHandle life_ = sim::NewLife("machine");
   std::deque<std::pair<sim::LifeHandle, Task>> ready_;
   Time busy_until_;

@@ -52,7 +52,9 @@ void Node::TakeTurn(Loop& loop) {
   loop.machine->Spend(work);
   loop.times.worked += work;
   for (const Call& call : std::exchange(loop.unread, {})) {
-    loop.dozes_until = loop.moderator.OnCall(began, PatienceOf(call.payload)).value_or(began);
+    const Time own_time = began + loop.machine->clock_offset();
+    loop.dozes_until =
+        began + (loop.moderator.OnCall(own_time, PatienceOf(call.payload)).value_or(own_time) - own_time);
     const size_t rows = RealRowsOf(*ShardCall::Parse(call.payload));
     loop.large.IsLarge(rows) ? void(loop.large.PutOff(call, rows)) : Serve(loop, call);
   }

@@ -80,7 +80,10 @@ class World {
   explicit World(const Scenario& asked, bool print = false);
   ~World();
 
-  Machine& AddMachine(double link_bytes_per_s) { return machines_.emplace_back(simulator, link_bytes_per_s); }
+  Machine& AddMachine(double link_bytes_per_s) {
+    return machines_.emplace_back(simulator, link_bytes_per_s,
+                                  Duration(Mix(machines_.size()) % Duration(1s).count()));
+  }
   // The shard nodes' come first, and then the routers'.
   Machine& MachineAt(size_t position) { return machines_[position]; }
   // Retires all but the last version, or makes the model anew. With Scenario::leases, nobody is told.
