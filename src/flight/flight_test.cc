@@ -136,6 +136,24 @@ TEST_F(FlightTest, AThreadWakesInTimeToHedgeARouterThoughItHasReadNoOtherReply) 
   EXPECT_THAT(sent_, testing::Not(SizeIs(0)));
 }
 
+TEST_F(FlightTest, NodesMayWaitAsLongAsARoutersCycleOnlyIfTheFlightWaitsForARouter) {
+  Begin(LookupPath::kAuto, kTwoLanesAndTwoWide);
+  uint32_t alone_us = 0;
+  for (int i = 0; i < 40; ++i, Wait(20ms)) {
+    Ask("laned", 100, {.deadline = 12ms});
+    Go();
+    alone_us = HeaderOf(sent_.at(0)).patience_us;
+    AnswerAll();
+  }
+  EXPECT_EQ(alone_us, 1000);
+  Asked& asked = Ask("wide", 100, {.deadline = 12ms});
+  ready_.back().request.tables = asked.tables = {"laned", "wide"};
+  ready_.back().request.lengths = asked.lengths = {50, 50};
+  Go();
+  ASSERT_GT(sent_.size(), 1);
+  for (const Sent& call : sent_) EXPECT_EQ(HeaderOf(call).patience_us, call.peer < kRouter ? 2000 : 1000);
+}
+
 TEST_F(FlightTest, AfterAShardRefusesForALimitTheOthersAreSparedForAWhile) {
   Begin(LookupPath::kDirect);
   Ask("wide", 100, {.deadline = 1s});

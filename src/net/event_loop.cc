@@ -237,6 +237,7 @@ void EventLoop::ServeSockets(std::unique_lock<std::mutex>& turn) {
   const bool is_endless = wait > 0ns && timers_.empty() && !rest_until;
   if (alarm_is_set_) SetAlarm(kNever);
   wakes_at_ = is_endless ? kNever : idle_from + wait;
+  if (rest_until && wait > 0ns) rested_until_ = wakes_at_;
   has_unwatched_ = false;
   {
     const AllowForks asleep;
@@ -246,6 +247,7 @@ void EventLoop::ServeSockets(std::unique_lock<std::mutex>& turn) {
     const Time woke = Now();
     turn.lock();
     turn_began_ = woke;
+    rested_until_ = std::min(rested_until_, woke);
   }
   {
     const std::lock_guard lock(mutex_);

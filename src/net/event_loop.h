@@ -80,6 +80,8 @@ class EventLoop {
   // From a server's handler: the caller would gladly wait so long. See WakeModerator. It applies to the next
   // sleep only, which posted work and timers still end.
   void OfferPatience(Duration patience);
+  // What came before then waited by choice, and not in a queue.
+  Time rested_until() const { return rested_until_; }
   // The loop keeps the watcher alive until Unwatch(), which must come before the descriptor is closed.
   Status Watch(int fd, uint32_t events, std::shared_ptr<Watcher> watcher);
   void Unwatch(int fd);
@@ -114,6 +116,7 @@ class EventLoop {
   std::vector<Task> deferred_;
   WakeModerator moderator_;
   std::optional<Time> rest_until_;
+  Time rested_until_;
   bool wake_is_set_ = false;
   Time turn_began_;
   bool running_ = true;

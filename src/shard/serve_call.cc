@@ -23,7 +23,8 @@ void Serve(const Call& call) {
   const auto header = ShardCallHeader::Peek(call.payload);
   const Time now = Now();
   const Duration waited = now - responder.arrived();
-  if (header.id_count > 0 && header.is_a_read()) governor.OnCall(now, waited, header);
+  const Duration queued = std::min(waited, now - EventLoop::Current()->rested_until());
+  if (header.id_count > 0 && header.is_a_read()) governor.OnCall(now, queued, header);
   const ThreadLoad load{.crowded = meter.IsCrowded(now, TimesOfThisThread), .advice = governor.advice()};
   Result<Bytes> reply =
       call.reads->Answer(call.payload, waited, load, responder.models(), responder.connection_id());

@@ -42,6 +42,7 @@ void Node::OnCall(const Bytes& payload, Time arrived, uint64_t caller, Respond r
   if (std::exchange(loop.is_awake, true)) return;
   const Duration doze = std::max<Duration>(loop.dozes_until - loop.machine->now(), 0ns);
   loop.ready_at = loop.machine->now() + doze;
+  if (doze > 0ns) loop.rested_until = loop.ready_at;
   loop.machine->RunAfter(process.life, doze, [this, &loop] { TakeTurn(loop); });
 }
 
@@ -81,7 +82,7 @@ void Node::Serve(Loop& loop, const Call& waiting) {
   if (!refusal.ok()) return respond(refusal, 0);
   const Duration waited = began - arrived;
   const bool crowded = loop.meter.IsCrowded(began, [&] { return loop.times; });
-  if (asked.id_count > 0) loop.governor.OnCall(began, waited, asked);
+  if (asked.id_count > 0) loop.governor.OnCall(began, std::min(waited, began - loop.rested_until), asked);
   loop.machine->Spend(std::chrono::duration_cast<Duration>(call_work_ * slowness *
                                                            (asked.IsLateAfter(waited) ? kLateCallsCost : 1)));
   if (asked.IsLateAfter(waited)) {

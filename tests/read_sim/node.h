@@ -43,6 +43,7 @@ class Node final : public Server {
     std::vector<Call> unread;
     WakeModerator moderator;
     Time dozes_until;
+    Time rested_until;
     LoadMeter meter;
     Governor governor;
     LargeCalls<Call> large;
