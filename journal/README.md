@@ -47,7 +47,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [version-floor](version-floor.md) | 2027-01-05 | Answers are handed over in version order. | `src/client/version_gate.h` | Stands |
 | [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands for shard nodes |
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/flight/admission.h` | Stands |
-| [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Open |
+| [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Replaced by [tuning-flights](tuning-flights.md) |
+| [tuning-flights](tuning-flights.md) | 2027-01-10 | Nodes and routers work on one beat, and readers spread only from a node that has its own processor. Fifteen other changes gained too little. | `src/base/beat.h`, `src/model/load_meter.h` | Stands |
 | [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | Stands, with [other paces](rows-stay-packed.md) |
 | [earlier-figures](earlier-figures.md) | 2027-01-09 | The rates of earlier commits, with a busy client and overload. | `bench/results` | Replaced |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/driver/driver.h` | Stands; [flights](flights.md) add a seat |

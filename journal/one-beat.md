@@ -1,6 +1,6 @@
 # One beat for routers and nodes
 
-2027-01-09. **Only the first change below is in the product:** routers call the same replica of a sparse shard. The switches, the tool that fits their effects and the candidate are in `experiments/servers-cost`.
+2027-01-09. [The beat was built later](tuning-flights.md#the-beat). **Then only the first change below was in the product:** routers call the same replica of a sparse shard. The switches, the tool that fits their effects and the candidate are in `experiments/servers-cost`.
 
 ## The problem
 
