@@ -73,7 +73,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Replaced by [sealed-records](sealed-records.md) |
 | [a-calls-cold-hops](a-calls-cold-hops.md) | 2027-01-10 | A node waits for fewer cache misses before its gather. | `src/shard/read_path.cc` | Stands |
 | [sealed-records](sealed-records.md) | 2027-01-10 | OpenSSL shakes hands, and Sheaf seals the records. | `src/net` | Stands |
-| [quicker-ciphers](quicker-ciphers.md) | 2027-01-10 | Debian 12 has no quicker cipher, so short records are sealed in one call, and the rest waits for Debian 13. | `src/net/aead.cc` | Stands |
+| [quicker-ciphers](quicker-ciphers.md) | 2027-01-10 | Debian 12 has no quicker cipher, and no pass over a reply can go. Zen 3 could save 50 to 100 us with later libraries. | `src/net/aead.cc` | Stands |
+| [code-layout](code-layout.md) | 2027-01-10 | Ordering and link-time optimisation gain 2% at most. A profile-guided build gains about 4%, and is not used. | `CMakePresets.json` | Stands |
 | [the-hello](the-hello.md) | 2027-01-07 | Each connection begins by naming its cluster, role and level. | `src/net/hello.h` | Stands |
 | [level-5](level-5.md) | 2027-01-10 | Only 0.2.0's level is still admitted, and calls and replies grow without it noticing. | `src/model/identity.h` | Stands |
 | [in-a-memory-cgroup](in-a-memory-cgroup.md) | 2027-01-09 | Peaks of nodes and routers in a real container, with many tables and models. | `src/base/memory_ledger.h` | Stands |

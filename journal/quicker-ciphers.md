@@ -1,9 +1,9 @@
 # A quicker cipher, and the passes over a reply
 
-2027-01-10. Code: `src/net/aead.cc`, `src/base/checksum_avx2.cc`. Tools and losers: `experiments/ciphers`.
+2027-01-10. Nothing in `src` changes. Tools and losers: `experiments/ciphers`.
 
 **The cipher stays intel-ipsec-mb 1.3. Zen 3 could save 100 us a request with its successor, but only through calls that the header does not declare.**
-Two small changes are kept, which save up to about 16 us each there.
+No other way of calling it, and no change to the checksum, gained anything that held up when it was measured again.
 
 ## The problem
 
@@ -39,31 +39,37 @@ These are medians of one run. On another Zen 3 host the cold figures for 3 KB we
 ## Each change by itself
 
 Nodes and rankers with nothing but `src/net` between them (`experiments/cold-calls`), side by side. A request is 11 calls and 293 KB, and took 910 to 1,070 us on Zen 3, and 967 on Zen 5.
-Figures are the change in us a request. Zen 3's are the median of four runs, with their range. Zen 5's are from one run on a single shared core, where **under 20 is no finding**.
+Figures are the change in us a request. Zen 3 had three sittings, of four, four and six runs, and each cell has a sitting's median. Zen 5's are from one run on a single shared core.
+**Within 10 of the first row is no finding** on Zen 3, nor within 20 on Zen 5.
 
-| Variant, with its letters | Zen 3 | Zen 5 | Kept |
-|---|---|---|---|
-| No change | -2 (-10 to +3) | -11 | |
-| intel-ipsec-mb 2.0.2's 256-bit functions | **-93** (-87 to -106); again, -105 | | No: see below |
-| IPP 2021.12 (p); with its state prefetched (pf); 2.3 | -37 (-26 to -51); **-51** (-40 to -62); -43 | | No: see below |
-| libgcrypt 1.10; 1.12 (g) | -3; -6 | | No |
-| Join a record of under 4 KiB, and seal it in one call (m) | **-16** (-8 to -17) | -23 | **Yes** |
-| Join every record (c); and pad it to 256 bytes | +14; +16 | +3, padded | No |
-| And open in place, then copy (ci) | +35 | | No |
-| Hand over only whole blocks, by padding to 16 bytes (n); with m | -11; -11 | +14, with m | No |
-| Bound: seal a reply in one call, by writing around the payload (bm); padded to 256 | | -7; +15 | No |
-| XXH3 called directly, without a seed (s) | -16; again, -6 | | No |
-| And without its prefetching (u) | **-18** (-14 to -19) | -11 | **The prefetching is off** |
-| Bound: no frame checksum (k) | -37 | -10 | No |
-| Bound: a copy in place of the cipher (e) | -174 | -73 | |
-| Plain text | -235 | -165 | |
+| Variant, with its letters | Zen 3: first | Second | Third | Zen 5 |
+|---|---|---|---|---|
+| No change | -2 | -3 | -7 | -11 |
+| intel-ipsec-mb 2.0.2's 256-bit functions | **-93** (-87 to -106) | **-105** (-95 to -108) | | |
+| IPP 2021.12 (p); 2.3 | | -37 (-26 to -51); -43 | | |
+| IPP 2021.12, with its state prefetched (pf) | | **-51** (-40 to -62) | | |
+| libgcrypt 1.10 (g); 1.12 | -3; -6 | | | |
+| The same, prefetched, and only for records over 4 KiB (mvghf) | | | -16; **-30** (-22 to -38) | |
+| Join a record of under 4 KiB, and seal it in one call (m; third: mv) | | -16 | -7 | -23 |
+| Join every record (c); and pad it to 256 bytes | +14; +16 | | | +3, padded |
+| And open in place, then copy (ci) | +35 | | | |
+| Hand over only whole blocks, by padding to 16 bytes (n); with m | | -11; -11 | | +14, with m |
+| Bound: seal a reply in one call, by writing around the payload (bm); padded to 256 | | | | -7; +15 |
+| Prefetch only the part of the key that the 128-bit code reads (mvy) | | | -14 | |
+| Compare tags without a call into OpenSSL (mvx) | | | -10 | |
+| XXH3 called directly, without a seed (s) | -16 | -6 | | |
+| And without its prefetching (u); only that (v) | | -18 | -11; -7 | -11 |
+| Bound: no frame checksum (k) | -37 | -38 | | -10 |
+| Bound: a copy in place of the cipher (e) | -174 | | | -73 |
+| Plain text | -235 | | | -165 |
 
-## Why neither quicker library is used
+## Why no quicker library is used
 
 - **intel-ipsec-mb 2.0** gives its 256-bit GCM only to processors that also have GFNI, which Zen 3 lacks. The GCM does not need it: called by their exported names, the functions run there, and agree with the other libraries.
   But the header does not declare them, and [calling such functions is one reason why our first records were withdrawn](transport.md#records-go-back-to-openssl-2027-01-07). The right fix is a change to the library's choice.
 - **IPP** chooses its 256-bit code on Zen 3 through documented calls, and would save about 3% of a `kestrel` request there. Neither it nor the other is in Debian 12 or its backports, nor did we find them in conda-forge.
   We would have to ship a copy beyond the system's updates, or keep a third cipher that CI cannot run. **Take it up when the build moves to Debian 13.** `switches.patch` has the 20 lines.
+- **libgcrypt** is on every Debian, but only the newer one gains, and less than IPP.
 
 ## The passes over a reply
 
@@ -82,10 +88,11 @@ None can go. Under TLS the checksum covers what the tag cannot: the plain text, 
 A record that has only partly arrived is copied twice more, which is at most 16 KB a read.
 
 XXH3 takes 0.3 to 0.4 us for 26 KB in a warm loop on Zen 5. A loop of our own, which swaps lanes once a block and not once a stripe, took 0.22 to 0.36. That is 2 us a request, so the library's stays.
-Without its prefetching, 128 MiB took no longer.
 
 ## Wrong guesses
 
-- **That the loop would predict the fleet.** Cold, on Zen 5, joining a 26 KB reply and padding it to 256 bytes took 3.6 us for 6.2, and libgcrypt 1.12 beat our library by 14 to 29% on Zen 3. Between real processes neither gained anything.
-  Many processes share a library's code, which keeps it warmer than the loop did, while a handle on the heap is colder.
+- **That the best two of a dozen small variants were real.** I committed m and v on the second sitting's -16 and -18. The third, which timed them together, showed nothing, and I took them out.
+  On Zen 5, the ranker's sealing was 1.1 to 1.2% of the samples with m and without, in three profiles each.
+- **That the loop would predict the fleet.** Cold, on Zen 5, joining a 26 KB reply and padding it to 256 bytes took 3.6 us for 6.2, and libgcrypt 1.12 beat our library by 14 to 29% on Zen 3. Between real processes neither gained as it stood.
+  Probably many processes keep a shared library's code warmer than the loop did, while a handle on the heap is colder.
 - **The first cold loop ran the variants in a fixed order,** so the first of each library trained the branch predictor for the rest.

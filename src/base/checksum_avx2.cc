@@ -1,6 +1,4 @@
 #define XXH_INLINE_ALL
-// Its input has just been written or read, and the lines beyond it are cold: journal/quicker-ciphers.md.
-#define XXH_NO_PREFETCH
 #include <xxhash.h>
 
 #include "base/checksum_variants.h"

@@ -107,18 +107,14 @@ struct IpsecMb {
 
   void SetKey(const Aead::Key& bytes) const { IMB_AES128_GCM_PRE(manager, bytes.data(), key); }
 
-  void Seal(const Aead::Nonce& nonce, ByteSpan associated, std::span<const ByteSpan> pieces, size_t size,
+  void Seal(const Aead::Nonce& nonce, ByteSpan associated, std::span<const ByteSpan> pieces,
             std::byte* to) const {
-    // Each piece takes its own way through 100 KB of cold code, which costs more than copying a short text.
-    // journal/quicker-ciphers.md has the figures.
-    constexpr size_t kMostJoinedBytes = 4096;
     gcm_context_data message{};
-    if (size <= kMostJoinedBytes) {
-      std::byte* end = to;
-      for (const ByteSpan piece : pieces)
-        end = piece.data() == end ? end + piece.size() : std::ranges::copy(piece, end).out;
-      return IMB_AES128_GCM_ENC(manager, key, &message, Raw(to), Raw(to), size, Raw(nonce.data()),
-                                Raw(associated.data()), associated.size(), Raw(end), kTagBytes);
+    if (pieces.size() == 1) {
+      const ByteSpan text = pieces.front();
+      return IMB_AES128_GCM_ENC(manager, key, &message, Raw(to), Raw(text.data()), text.size(),
+                                Raw(nonce.data()), Raw(associated.data()), associated.size(),
+                                Raw(to + text.size()), kTagBytes);
     }
     IMB_AES128_GCM_INIT(manager, key, &message, Raw(nonce.data()), Raw(associated.data()), associated.size());
     for (const ByteSpan piece : pieces) {
@@ -192,7 +188,7 @@ bool Aead::Seal(const Nonce& nonce, ByteSpan associated, std::span<const ByteSpa
   if (!has_key_) return false;
 #ifdef __x86_64__
   if (manager_ != nullptr) {
-    IpsecMb(manager_, expanded_).Seal(nonce, associated, pieces, size, to);
+    IpsecMb(manager_, expanded_).Seal(nonce, associated, pieces, to);
     return true;
   }
 #endif

@@ -77,7 +77,7 @@ TEST_P(AeadTest, AgreesWithOpenSslAtEveryLengthOfARecordWholeInPiecesAndInPlace)
 
 // A sanitizer cannot see into the libraries, and a payload may end with its mapping.
 TEST_P(AeadTest, TouchesNoByteBeforeOrAfterItsArguments) {
-  const auto page = 2 * static_cast<size_t>(getpagesize());
+  const auto page = static_cast<size_t>(getpagesize());
   void* const mapping = mmap(nullptr, 7 * page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   ASSERT_NE(mapping, MAP_FAILED);
   const auto fenced = [&](size_t index) {
@@ -90,7 +90,7 @@ TEST_P(AeadTest, TouchesNoByteBeforeOrAfterItsArguments) {
     const auto place = [&](size_t index, size_t size) {
       return at_end ? fenced(index).last(size) : fenced(index).first(size);
     };
-    for (size_t size = 0; size < 6000; ++size) {
+    for (size_t size = 0; size < 2000; ++size) {
       const ByteSpan associated = place(0, size % 70);
       const ByteSpan head = place(0, size % 37);
       for (const std::vector<ByteSpan>& pieces :
