@@ -19,6 +19,7 @@ Valgrind has no AVX-512, so this is Zen 3's code. Data and the kernel are not co
 | As it is | 57 | 570 | 122 | 1,537 |
 | 346 hot functions first, by `lld`'s ordering file | **19** | 547 | **60** | 1,509 |
 | Link-time optimisation of the 57 files that hold them | 58 | 565 | 120 | 1,506 |
+| `Error()` marked cold, and the failures of `SHEAF_TRY` and `SHEAF_ASSIGN` unlikely, in those files; not timed | 49 | 563 | 115 | 1,515 |
 | Besides, in each: the cipher | 11 | 206 | 15 | 643 |
 | The C library | 11 | 61 | 19 | 133 |
 | Stubs for calls into libraries, and OpenSSL's comparison of tags | 3 | 15 | 3 | 18 |

@@ -87,6 +87,9 @@ Figures are the change in us a request. Zen 3 had three sittings, of four, four 
 None can go. Under TLS the checksum covers what the tag cannot: the plain text, from the end of the gather to just before the last copy, and so a wrong key stream, or good bytes put in the wrong place.
 A record that has only partly arrived is copied twice more, which is at most 16 KB a read.
 
+In the Zen 5's profile, the ranker opens at about half the warm loop's speed, probably since each of its eleven frames is cold. Placing each reply's rows on arrival would reuse one warm block.
+But a caller's memory is written only once the answer is whole, so that no late reply or other version can touch it, and that stays.
+
 XXH3 takes 0.3 to 0.4 us for 26 KB in a warm loop on Zen 5. A loop of our own, which swaps lanes once a block and not once a stripe, took 0.22 to 0.36. That is 2 us a request, so the library's stays.
 
 ## Wrong guesses
