@@ -77,7 +77,7 @@ Against ready rows, the cast's cost was all on the one thread that also sorts th
 |---|---|
 | Faster kernels, such as the processor's own rounding to float16 | Not built. It leaves the reading of two to seven times the bytes, and the row-wise types. |
 | Hand the sorting to another thread | Not built. It asks the caller whether to stop, which Python allows only on its own thread. |
-| **Read and convert on another thread** | Chosen, for files. Arrays and Parquet come from Python, so they are still converted in line. |
+| **Read and convert on another thread** | Chosen. At first only for files, since arrays and Parquet come from Python. |
 
 These are millions of instructions on the publishing thread, under Callgrind with AVX2, for 200,000 x 64 and 400,000 x 16. The new thread has 60 to 114.
 
@@ -100,3 +100,19 @@ These are millions of instructions on the publishing thread, under Callgrind wit
 
 No median is a third above ready rows, but the ranges are wider than that, and a second thread gains nothing where no core is free. The command's CPU is 5% to 61% above ready rows', and was 8% to 41%: the chunks are copied once more.
 A sealed float32 checkpoint also has two to seven times as many bytes to check against its seal, with or without a cast. Python's arrays were not timed again.
+
+### Arrays too
+
+Python must be asked for each chunk on its own thread. But a chunk has up to 32 MiB and lasts for its visit, so another thread now converts it in pieces meanwhile. Before, all of it was converted into one buffer, and only then sent.
+These are ms of CPU on the thread that called `publish`, in three turns at `-O1`, for one shard of two replicas on tmpfs:
+
+| | Ready | Cast, before | Cast, now |
+|---|---|---|---|
+| 500,000 x 64, `float16` | 13 to 33 | 65 to 91 | 26 to 29 |
+| `int8_rowwise` | 10 to 17 | 61 to 64 | 19 to 21 |
+| `int4_rowwise` | 9 to 12 | 61 to 64 | 14 to 16 |
+| 1,000,000 x 16, `float16` | 13 to 20 | 37 to 42 | 16 to 22 |
+| `int8_rowwise` | 10 to 17 | 67 to 71 | 15 to 20 |
+| `int4_rowwise` | 12 to 19 | 79 to 97 | 16 |
+
+The eight cores had a load of about 70, so wall time shows nothing of the aim. It does show the price: with no core free, the two threads wait for each other, and two of the six medians were over twice ready rows'. One was before.

@@ -23,14 +23,21 @@ Status RefuseRow(std::string_view table, std::string_view place, uint64_t id, co
 
 class ConvertedRows final : public RowSource {
  public:
-  ConvertedRows(InputTable from, TableShape to, bool check_finite)
-      : from_(std::move(from)), to_(to), check_finite_(check_finite) {}
+  ConvertedRows(InputTable from, TableShape to, bool check_finite, Sources sources)
+      : from_(std::move(from)), to_(to), check_finite_(check_finite), sources_(sources) {}
 
   Status VisitRows(const RowVisitor& visit, size_t chunk_bytes) const override {
     Buffers buffers;
+    if (sources_ == Sources::kOnAnyThread) {
+      const auto read = [&](const RowVisitor& next) {
+        return from_.VisitRows([&](auto... chunk) { return PassOn(chunk..., buffers, next); }, chunk_bytes);
+      };
+      return RunAheadIfLarge(from_.rows, read, visit);
+    }
+    // Each chunk lasts for its visit, in which another thread may read it.
     const auto convert = [&](std::string_view place, std::span<const uint64_t> ids, ByteSpan rows) {
-      if (!Convert(rows, buffers)) return Explain(place, ids, rows, buffers);
-      return visit(place, ids, to_ == from_.shape ? rows : ByteSpan(buffers.converted));
+      return RunAheadIfLarge(
+          ids.size(), [&](const RowVisitor& next) { return PassOn(place, ids, rows, buffers, next); }, visit);
     };
     return from_.VisitRows(convert, chunk_bytes);
   }
@@ -43,6 +50,24 @@ class ConvertedRows final : public RowSource {
     std::vector<float> widened;
     std::vector<std::byte> converted;
   };
+
+  Status RunAheadIfLarge(uint64_t rows, const RowProducer& produce, const RowVisitor& visit) const {
+    return rows * from_.shape.row_bytes() > kChunkBytes ? VisitRowsReadAhead(produce, visit) : produce(visit);
+  }
+
+  // In pieces that stay in the cache.
+  Status PassOn(std::string_view place, std::span<const uint64_t> all_ids, ByteSpan all_rows,
+                Buffers& buffers, const RowVisitor& visit) const {
+    const size_t row_bytes = from_.shape.row_bytes();
+    const size_t most = std::max<size_t>(1, kChunkBytes / (to_.row_bytes() + sizeof(uint64_t)));
+    for (size_t first = 0; first < all_ids.size(); first += most) {
+      const auto ids = all_ids.subspan(first, std::min(most, all_ids.size() - first));
+      const ByteSpan rows = all_rows.subspan(first * row_bytes, ids.size() * row_bytes);
+      if (!Convert(rows, buffers)) return Explain(place, ids, rows, buffers);
+      SHEAF_TRY(visit(place, ids, to_ == from_.shape ? rows : ByteSpan(buffers.converted)));
+    }
+    return {};
+  }
 
   // False if some row is refused.
   bool Convert(ByteSpan rows, Buffers& buffers) const {
@@ -87,20 +112,7 @@ class ConvertedRows final : public RowSource {
   const InputTable from_;
   const TableShape to_;
   const bool check_finite_;
-};
-
-class RowsReadAhead final : public RowSource {
- public:
-  explicit RowsReadAhead(std::shared_ptr<const RowSource> from) : from_(std::move(from)) {}
-
-  Status VisitRows(const RowVisitor& visit, size_t chunk_bytes) const override {
-    return VisitRowsReadAhead(*from_, visit, chunk_bytes);
-  }
-  Status VisitDeletes(const IdVisitor& visit) const override { return from_->VisitDeletes(visit); }
-  Status VisitIds(const IdVisitor& visit) const override { return from_->VisitIds(visit); }
-
- private:
-  const std::shared_ptr<const RowSource> from_;
+  const Sources sources_;
 };
 
 // A pattern is as for --table.
@@ -161,9 +173,7 @@ Status ConvertInput(const PerTable<ElementType>& casts, bool check_finite, Sourc
     SHEAF_ASSIGN(const std::optional<ElementType> cast, CastOf(casts, table.name));
     SHEAF_ASSIGN(const TableShape shape, ShapeAfter(table, cast));
     if (shape == table.shape && !check_finite) continue;
-    table.source = std::make_shared<ConvertedRows>(table, shape, check_finite);
-    if (sources == Sources::kOnAnyThread && table.rows * table.shape.row_bytes() > kChunkBytes)
-      table.source = std::make_shared<RowsReadAhead>(table.source);
+    table.source = std::make_shared<ConvertedRows>(table, shape, check_finite, sources);
     table.shape = shape;
   }
   return {};

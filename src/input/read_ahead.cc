@@ -29,11 +29,10 @@ class Relay {
     if (reader_.joinable()) reader_.join();
   }
 
-  Status Start(const RowSource& source, size_t chunk_bytes) try {
-    reader_ = StartThread([this, &source, chunk_bytes] {
+  Status Start(const RowProducer& produce) try {
+    reader_ = StartThread([this, &produce] {
       NameThread("sheaf-read");
-      Status outcome = UnlessOutOfMemory(
-          [&] { return source.VisitRows(std::bind_front(&Relay::Fill, this), chunk_bytes); });
+      Status outcome = UnlessOutOfMemory([&] { return produce(std::bind_front(&Relay::Fill, this)); });
       Change([&] { outcome_ = std::move(outcome); });
     });
     return {};
@@ -97,15 +96,15 @@ class Relay {
   size_t filled_ = 0;
   size_t emptied_ = 0;
   bool is_wanted_ = true;
-  std::optional<Status> outcome_;  // the source's
+  std::optional<Status> outcome_;  // the producer's
   std::thread reader_;
 };
 
 }  // namespace
 
-Status VisitRowsReadAhead(const RowSource& source, const RowVisitor& visit, size_t chunk_bytes) {
+Status VisitRowsReadAhead(const RowProducer& produce, const RowVisitor& visit) {
   Relay relay;
-  SHEAF_TRY(relay.Start(source, chunk_bytes));
+  SHEAF_TRY(relay.Start(produce));
   return relay.Empty(visit);
 }
 

@@ -5,8 +5,10 @@
 
 namespace sheaf {
 
-// As source.VisitRows(), and `visit` runs on the caller's thread. The source runs on another, which it must
-// allow, and is at most a few chunks ahead.
-Status VisitRowsReadAhead(const RowSource& source, const RowVisitor& visit, size_t chunk_bytes);
+using RowProducer = std::function<Status(const RowVisitor&)>;
+
+// As produce(visit), and `visit` runs on the caller's thread. The producer runs on another, and is at most a
+// few chunks ahead.
+Status VisitRowsReadAhead(const RowProducer& produce, const RowVisitor& visit);
 
 }  // namespace sheaf
