@@ -42,7 +42,7 @@ async def versions_in_order_of_arrival(cluster: Cluster, messages: Any) -> list[
     return arrived
 
 
-# Not strict: it is a race within the caller's library.
+# Not strict: it is a race within the caller's library, which can take a hundred cut-overs to show.
 @pytest.mark.xfail(
     strict=False, raises=StillBrokenError, reason="grpcio hands finished calls over in its own order"
 )
