@@ -36,3 +36,15 @@ A writer's own later rebuild of a table stands for a base, as it did. Another's 
   Only a writer with a name of its own, which has published nothing since, passes the others' deltas.
 
 Keys have since got [a home outside the catalog](a-days-keys.md), and the simulation has writers with names.
+
+## Five writers of 500 tables
+
+[A tester](outside-check-of-0.3.0.md#limits-at-size) saw such a stream slow from five deltas a second to 0.4. We took it for layers piling up. With one row for each table in each delta, `keep_versions = 32`, `-O1` and a load of 60 on eight cores,
+it fell from 1.2 a second to 0.1 within a minute, and after only 22 deltas. All servers together used a quarter of a core, so they were waiting, not computing.
+
+| Cause | Evidence | Outcome |
+|---|---|---|
+| Uploads and seals run below lookups, and starve where other programs fill the cores | The writers' messages: replicas are left behind, one after another | As designed |
+| A replica that is left behind asks its peers for a base. Each sampled 128 rows of every table in every retained version, on the thread that takes uploads, and so was left behind in turn. | `Copy::ShareIn` led the profile, with 7.8% of all servers' samples | A peer stops at the first base that has 99%, since the nearest come first. |
+| Composing a delta asked, for each table, whether all its tables were patches | `IsFreeDelta`, 4.4% | Asked once |
+| The leader encodes the whole catalog to see whether it has changed, and that has a record for each table of each retained version | About 17%. With no delta finishing, the leader still used 12% of a core. | Open |

@@ -63,10 +63,9 @@ Status CheckUnchanged(const DraftRecord& draft, const std::string& name, uint64_
 }
 
 // The last version whose change to the table the draft must have known of.
-uint64_t LastConflict(const Catalog& catalog, const DraftRecord& draft, const DraftTable& change,
+uint64_t LastConflict(const DraftRecord& draft, bool is_free_delta, const DraftTable& change,
                       const TableRecord& served) {
-  const bool passes_deltas =
-      change.change == ChangeKind::kReplace ? draft.overtakes_deltas : IsFreeDelta(catalog, draft);
+  const bool passes_deltas = change.change == ChangeKind::kReplace ? draft.overtakes_deltas : is_free_delta;
   return passes_deltas ? served.replaced_in : served.changed_in;
 }
 
@@ -81,13 +80,14 @@ bool IsRebuilt(const DraftRecord& draft, const std::string& name) {
   return change != nullptr && (change->change != ChangeKind::kPatch || draft.terms.wholes.contains(name));
 }
 
-Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable& change, Tables& tables) {
+Status Apply(const Catalog& catalog, const DraftRecord& draft, bool is_free_delta, const DraftTable& change,
+             Tables& tables) {
   const std::string& name = change.entry.name;
   const auto found = tables.find(name);
   if (found == tables.end()) {
     SHEAF_TRY(CheckNotDropped(catalog, draft, name));
   } else {
-    SHEAF_TRY(CheckUnchanged(draft, name, LastConflict(catalog, draft, change, found->second.record)));
+    SHEAF_TRY(CheckUnchanged(draft, name, LastConflict(draft, is_free_delta, change, found->second.record)));
   }
   const InputRecord input =
       RecordAfter(draft, change, found == tables.end() ? InputRecord() : found->second.record.input);
@@ -116,7 +116,9 @@ Status Apply(const Catalog& catalog, const DraftRecord& draft, const DraftTable&
 Result<Composition> ComposePublish(const Catalog& catalog, const DraftRecord& draft) {
   const VersionRecord* current = catalog.Current(draft.model);
   Tables tables = TablesOf(current);
-  for (const DraftTable& change : draft.tables) SHEAF_TRY(Apply(catalog, draft, change, tables));
+  const bool is_free_delta = IsFreeDelta(catalog, draft);
+  for (const DraftTable& change : draft.tables)
+    SHEAF_TRY(Apply(catalog, draft, is_free_delta, change, tables));
   if (current != nullptr) SHEAF_TRY(CheckIsNoRerun(catalog, *current, draft));
 
   const auto all_fit = [&](Plan plan) {

@@ -128,6 +128,10 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
   SHEAF_ASSIGN(const CopyHandle copy, Find(store, request.key));
   CopyOffer offer{.tables = copy->tables(), .shows_survival = ShowsSurvival(*copy)};
   double most_saved_bytes = -1;
+  // Samples cannot show a better base, and hundreds of tables in dozens of bases would hold up uploads.
+  double enough_bytes = 0;
+  for (const CopyTable& table : offer.tables)
+    enough_bytes += 0.99 * static_cast<double>(MemoryForRows(table.digest.rows, table.row_bytes));
   struct Nearest {
     double share = 0;
     std::vector<Uid> bases;
@@ -139,6 +143,7 @@ Result<CopyOffer> CopySource::Offer(const ShardStore& store, const FindCopy& req
       ++offer.lacked_bases;
       continue;
     }
+    if (most_saved_bytes >= enough_bytes) continue;
     std::vector<std::string> similar;
     double saved_bytes = 0;
     for (uint32_t position = 0; position < offer.tables.size(); ++position) {
