@@ -39,7 +39,7 @@ Keys have since got [a home outside the catalog](a-days-keys.md), and the simula
 
 ## Five writers of 500 tables
 
-[A tester](outside-check-of-0.3.0.md#limits-at-size) saw such a stream slow from five deltas a second to 0.4. We took it for layers piling up. With one row for each table in each delta, `keep_versions = 32`, `-O1` and a load of 60 on eight cores,
+[A tester](outside-check-of-0.3.0.md#limits-at-size) saw such a stream slow from five deltas a second to 0.4. It has several causes. With one row for each table in each delta, `keep_versions = 32`, `-O1` and a load of 60 on eight cores,
 it fell from 1.2 a second to 0.1 within a minute, and after only 22 deltas. All servers together used a quarter of a core, so they were waiting, not computing.
 
 | Cause | Evidence | Outcome |
@@ -48,3 +48,13 @@ it fell from 1.2 a second to 0.1 within a minute, and after only 22 deltas. All 
 | A replica that is left behind asks its peers for a base. Each sampled 128 rows of every table in every retained version, on the thread that takes uploads, and so was left behind in turn. | `Copy::ShareIn` led the profile, with 7.8% of all servers' samples | A peer stops at the first base that has 99%, since the nearest come first. |
 | Composing a delta asked, for each table, whether all its tables were patches | `IsFreeDelta`, 4.4% | Asked once |
 | The leader encodes the whole catalog to see whether it has changed, and that has a record for each table of each retained version | About 17%. With no delta finishing, the leader still used 12% of a core. | Open |
+
+With those two changes, a run at a load of 70 left no replica behind, and made 59 deltas in 45 s. But it still slowed from 2.8 a second to 0.4, and this time by computing. These are single runs, so only the CPU says much:
+
+| ms of CPU for each delta | Deltas 1 to 14 | 22 to 28 | 45 to 51 | 55 to 59 |
+|---|---|---|---|---|
+| Three nodes | 290 | 680 | 1,046 | 1,530 |
+| Controllers | 147 | 263 | 326 | 520 |
+
+**The cost of a version grows with the tables times the retained versions,** here 16,000 and more. A node plans a sweep over all of them after each change (`Sweep::MakePlan`, `FindStates`; `Chain::LinkAt` alone has 9%),
+and a retiring table lists the slots of its relatives to see which rows it may free (`IndexPage::ListSlots`, 9%). No one function is worth mending: each would have to look only at what changed, as would the leader's save. That is open, and in the known issues.
