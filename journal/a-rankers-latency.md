@@ -85,6 +85,7 @@ A slow network at the rankers was not drilled.
 | A report of 5 causes, or of 180 | 321 bytes and 0.7 us at its server; or 4,771 bytes and 17 us | The same. So 2,500 rankers take 0.1% to 2% of one core, over all servers. |
 | The command's question | 13 to 112 us at each server | The same |
 
-So where most lookups take over 2 ms and make some 20 calls, the times of arrival could cost over 1% by themselves. That was not measured on a real workload.
+So where most lookups take over 2 ms and make some 20 calls, the times of arrival could cost over 1% by themselves. One profile has since put them at **0.9% of a client's CPU, and the counting at 0.06%.** It had 87,000 samples of a Python client's 19,331 lookups, each of 3,000 IDs, 12 calls and 462 us, with TLS, on overrun cores.
+The 0.9% is every kernel function that only `recvmsg` or a packet's date needs, with nothing taken off for the `recv` that it replaces. All readings of the clock, for whatever end, had 0.6% more. So the reports are well within their 1%, and with the dates, which hedging needs anyway, they are at it.
 
 With 2,500 real clients on the direct path, 80,000 of 80,000 lookups were counted, and each of six nodes had 15% to 18% of them. No lookup or report went to a router.
