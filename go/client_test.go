@@ -164,6 +164,11 @@ func TestDescriptionsSnapshotsAndOptions(t *testing.T) {
 	must(fresh.Snapshot(version.Number).Lookup(ctx, one, room()))
 	must(fresh.Snapshot(version.Number).Version(ctx))
 	equal(t, fresh.Floor(), uint64(0))
+	is(t, fresh.RequireSource(ctx, must(client.SourceFloor(ctx))), nil)
+	equal(t, must(fresh.Lookup(ctx, one, room())).Version, version.Number)
+	is(t, fresh.RequireSource(ctx, "elsewhere:1"), nil)
+	is(t, failure(fresh.Lookup(ctx, one, room())), sheaf.ErrVersionUnavailable)
+	is(t, fresh.RequireSource(ctx, "1"), sheaf.ErrInvalidArgument)
 	is(t, failure(client.Snapshot(0).Lookup(ctx, one, room())), sheaf.ErrInvalidArgument)
 	is(t, failure(client.Lookup(ctx, sheaf.Request{MinVersion: 999}, room())), sheaf.ErrVersionUnavailable)
 

@@ -65,6 +65,24 @@ func (r *Reader) Metadata(ctx context.Context, key string) (Metadata, error) {
 	})
 }
 
+// SourceFloor is the floor as "CLUSTER:N", which on a mirror's copy names the source's version.
+func (c *Client) SourceFloor(ctx context.Context) (string, error) {
+	return describe(ctx, &c.Reader, "", func(handle *C.sheaf_client, _ *C.char, failure *C.sheaf_error) string {
+		var floor [C.SHEAF_MESSAGE_BYTES]C.char
+		C.sheaf_source_floor(handle, &floor[0], C.size_t(len(floor)), failure)
+		return C.GoString(&floor[0])
+	})
+}
+
+// RequireSource is for failing over: later lookups get that version's content or a newer one, or
+// [ErrVersionUnavailable].
+func (c *Client) RequireSource(ctx context.Context, floor string) error {
+	_, err := describe(ctx, &c.Reader, floor, func(handle *C.sheaf_client, floor *C.char, failure *C.sheaf_error) C.sheaf_code {
+		return C.sheaf_require_source(handle, floor, failure)
+	})
+	return err
+}
+
 // A description cannot be cancelled, and ends within seconds, so ctx only ends the wait for it.
 func describe[T any](
 	ctx context.Context, r *Reader, name string, ask func(*C.sheaf_client, *C.char, *C.sheaf_error) T,

@@ -106,6 +106,12 @@ public class ClientTest {
       fresh.snapshot(version).lookup(one(), room());
       fresh.snapshot(version).version();
       equal(fresh.floor(), 0L);
+      equal(client.sourceFloor().endsWith(":" + version), true);
+      fresh.requireSource(client.sourceFloor());
+      equal(fresh.lookup(one(), room()).version(), version);
+      fresh.requireSource("elsewhere:1");
+      equal(failure(() -> fresh.lookup(one(), room())), Code.VERSION_UNAVAILABLE);
+      equal(failure(() -> fresh.requireSource("1")), INVALID_ARGUMENT);
     }
     equal(failure(() -> client.lookup(one().minVersion(999), room())), Code.VERSION_UNAVAILABLE);
     try (Client other = Client.connect(CLUSTER, new Client.Options().model("none").direct(true))) {

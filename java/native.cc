@@ -185,6 +185,20 @@ JNIEXPORT jlong Java_sheaf_Native_floor(JNIEnv*, jclass, jlong client) {
   return static_cast<jlong>(sheaf_floor(FromHandle<sheaf_client>(client)));
 }
 
+JNIEXPORT jbyteArray Java_sheaf_Native_sourceFloor(JNIEnv* env, jclass native, jlong client) {
+  std::array<char, SHEAF_MESSAGE_BYTES> floor{};
+  OrThrow(env, native, [&](sheaf_error* error) {
+    sheaf_source_floor(FromHandle<sheaf_client>(client), floor.data(), floor.size(), error);
+  });
+  return env->ExceptionCheck() ? nullptr : ToJava(env, floor.data());
+}
+
+JNIEXPORT void Java_sheaf_Native_requireSource(JNIEnv* env, jclass native, jlong client, jbyteArray floor) {
+  OrThrow(env, native, [&](sheaf_error* error) {
+    sheaf_require_source(FromHandle<sheaf_client>(client), Read<char>(env, floor).data(), error);
+  });
+}
+
 JNIEXPORT void Java_sheaf_Native_describeVersion(JNIEnv* env, jclass native, jlong client,
                                                  jlongArray numbers) {
   OrThrow(env, native, [&](sheaf_error* error) {

@@ -217,6 +217,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [casting](casting.md) | 2027-01-10 | Rows are converted a chunk at a time, between any source and any use, with PyTorch's bits. | `src/input/conversion.h`, `src/input/float_rows.h` | Stands |
 | [reading-pytorch](reading-pytorch.md) | 2027-01-07 | Pickles are parsed as data. | `src/input/pickle.h` | Stands |
 | [reading-s3](reading-s3.md) | 2027-01-07 | S3 is a second storage under the same readers. | `src/s3` | Stands |
+| [mirror](mirror.md) | 2027-01-10 | A client of both clusters copies differences that the source's nodes find, and keeps its state in the copy's versions. | `src/mirror/mirror.h` | Stands |
 | [diff-and-export](diff-and-export.md) | 2027-01-07 | One listing call serves diffs and exports. | `src/writer/table_diff.h` | Stands |
 | [upload-pipeline](upload-pipeline.md) | 2027-01-05 | Sender threads share one budget, and leave slow replicas behind. | `src/writer/uploader.h` | Stands |
 | [publisher-priority](publisher-priority.md) | 2027-01-05 | The command runs at nice 10. | `src/cli` | Stands |

@@ -83,6 +83,6 @@ A whole publish of the 4,096 took the command 3.05 s. That is another product, o
 | **Join both versions' checksums, and look the changed rows up** | **Chosen.** It works between any two versions and plans. The rows that it gets must add up to the checksums that chose them. |
 
 So the folder is small, but the exporter still reads 32 bytes for each row, and belongs beside the source. It also scans tables that have not changed, since only a controller knows their
-checksums, and an export needs none. A mirror that follows each second will need the first option.
+checksums, and an export needs none. [A mirror](mirror.md) asks the nodes for differences instead.
 
 Every table in such a folder has a `deleted` list, even an empty one, so that forgetting `--delta` is refused. Unlike a whole export it counts as news, and so makes no later delta name a base.

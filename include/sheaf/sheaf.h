@@ -248,6 +248,12 @@ void sheaf_close(sheaf_client* client);
 /* The newest version that the client has handed over or described. No later lookup gets an older one. */
 uint64_t sheaf_floor(const sheaf_client* client);
 
+/* The floor as "CLUSTER:N", which on a mirror's copy names the source's version. It ends in a zero byte, and
+ * SHEAF_MESSAGE_BYTES is always enough. */
+sheaf_code sheaf_source_floor(sheaf_client* client, char* floor, size_t capacity, sheaf_error* error);
+/* To fail over: later lookups get that version's content or a newer one, or SHEAF_VERSION_UNAVAILABLE. */
+sheaf_code sheaf_require_source(sheaf_client* client, const char* floor, sheaf_error* error);
+
 /* Release `*metrics` with sheaf_metrics_free, which accepts null. Not for use in a callback. */
 sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** metrics, sheaf_error* error);
 void sheaf_metrics_free(const sheaf_metrics* metrics);

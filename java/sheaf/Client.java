@@ -1,5 +1,7 @@
 package sheaf;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -70,6 +72,19 @@ public final class Client extends Reader implements AutoCloseable {
    */
   public long floor() {
     return floor.get();
+  }
+
+  /** The floor as "CLUSTER:N", which on a mirror's copy names the source's version. */
+  public String sourceFloor() {
+    return new String(connection.use(null, Native::sourceFloor), UTF_8);
+  }
+
+  /** To fail over: later lookups get that version's content or a newer one, or VERSION_UNAVAILABLE. */
+  public void requireSource(String sourceFloor) {
+    connection.use(null, client -> {
+      Native.requireSource(client, Native.text(sourceFloor));
+      return null;
+    });
   }
 
   /** Reads exactly that version while it is retained, and leaves the floor alone. */

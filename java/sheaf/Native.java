@@ -93,6 +93,10 @@ final class Native {
 
   static native long floor(long client);
 
+  static native byte[] sourceFloor(long client);
+
+  static native void requireSource(long client, byte[] floor);
+
   /** The numbers get the version, and whether it is in doubt. */
   static native void describeVersion(long client, long[] numbers);
 

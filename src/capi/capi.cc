@@ -307,6 +307,13 @@ Result<VersionInfo> Describe(const sheaf_client& client, bool* in_doubt) {
   return version;
 }
 
+Status CopyText(const std::string& text, std::span<char> value) {
+  if (text.size() >= value.size())
+    return Error(Code::kInvalidArgument, "the value needs ", text.size() + 1, " bytes");
+  value[text.copy(value.data(), text.size())] = '\0';
+  return {};
+}
+
 Status CopyMetadata(const sheaf_client& client, const char* key, std::span<char> value, uint64_t* number,
                     bool* in_doubt) {
   static_assert(SHEAF_METADATA_BYTES >= kMaxMetadataBytes);  // of which the key takes at least one
@@ -316,10 +323,7 @@ Status CopyMetadata(const sheaf_client& client, const char* key, std::span<char>
     return Denial(Error(Code::kNotFound, "version ", version.version, " has no metadata '", key, "'"),
                   MayBeOutdated(client, version));
   }
-  const std::string& text = found->second;
-  if (text.size() >= value.size())
-    return Error(Code::kInvalidArgument, "the value needs ", text.size() + 1, " bytes");
-  value[text.copy(value.data(), text.size())] = '\0';
+  SHEAF_TRY(CopyText(found->second, value));
   if (number != nullptr) *number = version.version;
   return {};
 }
@@ -412,6 +416,18 @@ sheaf_client* sheaf_snapshot(sheaf_client* client, uint64_t version) {
 void sheaf_close(sheaf_client* client) { delete client; }
 
 uint64_t sheaf_floor(const sheaf_client* client) { return client->client->floor(); }
+
+sheaf_code sheaf_source_floor(sheaf_client* client, char* floor, size_t capacity, sheaf_error* error) {
+  const auto copy = [&]() -> sheaf::Status {
+    SHEAF_ASSIGN(const std::string text, client->client->source_floor());
+    return sheaf::CopyText(text, {floor, capacity});
+  };
+  return Report(UnlessOutOfMemory(copy), error);
+}
+
+sheaf_code sheaf_require_source(sheaf_client* client, const char* floor, sheaf_error* error) {
+  return Report(client->client->RequireSource(floor != nullptr ? floor : ""), error);
+}
 
 sheaf_code sheaf_read_metrics(const sheaf_client* client, const sheaf_metrics** metrics, sheaf_error* error) {
   *metrics = nullptr;

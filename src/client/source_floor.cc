@@ -9,6 +9,8 @@
 namespace sheaf {
 namespace {
 
+constexpr size_t kMaxFloorBytes = 256;
+
 // By its name, its founding, or both, as `sheaf status` shows them.
 bool Names(const std::string& text, const std::string& name, const Uid& founding) {
   return text == name || text == founding.ToString() || text == ClusterId{name, founding}.ToString();
@@ -37,6 +39,8 @@ uint64_t FindCopy(const View& view, const std::string& cluster, uint64_t number)
 }  // namespace
 
 Status SourceFloor::Raise(std::string_view floor) {
+  if (floor.size() > kMaxFloorBytes)
+    return Error(Code::kInvalidArgument, "a floor has at most ", kMaxFloorBytes, " bytes");
   const size_t colon = floor.rfind(':');
   const std::optional<uint64_t> number = ParseNumber<uint64_t>(floor.substr(colon + 1));
   if (colon == 0 || colon == std::string_view::npos || !number)

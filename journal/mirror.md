@@ -1,0 +1,79 @@
+# A second region
+
+2027-01-10. Code: `src/mirror`, `src/control/copies.h`, `src/control/mirror_calls.h`, `src/client/source_floor.h`.
+
+## The problem
+
+A model tester published to two clusters, and left one delta out of the second. Both then had the same metadata, 1,001 rows differed, and no command showed it.
+Catching up moved 235 MB for 136 KB of changes. A publisher across the link sends each row three times, and a version's number means nothing in the other cluster.
+
+Unless a table gives numbers, only its chosen option was built, and the others were reasoned about.
+
+## What crosses the link
+
+| Option | For a small delta | Verdict |
+|---|---|---|
+| Replay the trainer's deltas | The changed rows | It needs a log that nobody keeps, and says nothing of rollbacks or erasures. |
+| `export --since`, then `publish --delta` | 32 bytes for each row of the model, in the source's region | Far too slow for a version a second, and it needs a process on each side. |
+| The copy's nodes fetch from the source's, as in a repair | The changed rows, once for each replica unless they relay | It needs equal plans, and one authority. |
+| **The source's nodes scan the difference of two versions** | The changed rows | **Chosen.** Repairs had that scan already. It skips the index pages that the versions share, and any replica can take it over. |
+
+It works across deltas, rollbacks, erasures and rebuilds alike, so the mirror never asks what kind of version it has met. It needs the base to be retained, in the same places.
+Otherwise the mirror joins both clusters' checksums of rows with the export's code, at 16 bytes a row, and looks up what differs.
+
+The nodes first count the difference. That costs a round trip, and tells how much memory to reserve, how many parts to make, and whether the table changed everywhere.
+
+**A wrong guess.** With no base, I first sent a table whole if the source had replaced it since. But the catalog cannot tell a rollback that a delta has followed from a rebuild, and a `--diff` looks like one too.
+Now one chunk from the middle of the table is looked up in the copy. The first chunk would not do, since the lowest IDs may be the busiest.
+
+## Where the state is
+
+| Option | Verdict |
+|---|---|
+| A file beside the mirror | It can disagree with the copy after any crash. |
+| Reserved keys in the metadata | No new format, but users could overwrite them, and the two metadata would differ. |
+| **A field of the copy's manifest** | **Chosen.** It commits with the rows, and reaches readers in their views. |
+
+The mirror judges the copy's current version, and names it as its draft's base. The leader aborts that draft after any other version, and commits it only if one checksum over every table's name, shape and digest equals the source's.
+So a mirror that wakes from a pause, or has a bug in its scans, can waste work and do nothing worse.
+
+Later versions inherit the source with a mark that they have changed it. That gave failing back for nothing: if the source's version follows on from the very version that the copy has, no change is lost, and no flag is needed.
+Two mirrors that face each other make no versions.
+
+A publish to a copy is allowed, since that is how one fails over. I considered refusing a first delta there without a base, as after a rollback, because the copy may lack the last few.
+It is refused only for a writer that has published to that cluster before. The manual says to resume from the copy's metadata.
+
+## Who says what is current
+
+Views come from nodes, may be stale, and have no digests. A status costs a roll call of every node, and lists every version. So there is one new call, which a leader answers only with proof, and holds until the version changes.
+It also keeps the mirror's base and target from retiring.
+
+**A fault that the outside record showed.** Each mirror first kept four versions: its base, its target, and the two newest that it had heard of. A model keeps eight for readers, and a new leader honours the last one's for 30 s.
+After a restart of the source, two mirrors lost their bases in a cut of 3 s, and compared checksums. No answer was wrong. Each now keeps two, which the grace of a replaced version allows.
+
+## Sharing a large version
+
+| Option | Verdict |
+|---|---|
+| `--share I/N` | A dead process's share stays missing, and the chart would need a StatefulSet. |
+| A key derived from the version, and random parts | Parts cross twice, and a dropped model's keys cannot be used again. |
+| **One open draft, whose parts the copy's leader deals out for 4 s at a time** | **Chosen.** A claim is only in the leader's memory, and only saves work. |
+
+So a second follower doubles no rows, and a restarted one keeps the finished parts.
+At 70 ms and 200 MB/s, 14 MB must be in flight, and a connection's default buffer holds 4. Each process therefore carries eight parts, each on its own connections and with three chunks under way.
+A source of few shards is cut into stripes of chunks, which share one sorted list on the node. Slices by hash would each have listed the table again, and a node keeps only four lists.
+
+## A floor in the source's terms
+
+| Option | Verdict |
+|---|---|
+| The copy takes the source's numbers | It would break the copy's own numbering and proof, and models share one series. |
+| Each call carries the source's floor | A new field in the read path, for something that happens once in an outage. |
+| **The client turns it into a local floor, from its view** | **Chosen.** Afterwards a lookup pays two atomic loads. |
+
+Until the view has such a version, lookups fail at once and refresh it. They do not wait until their deadline, as for a local floor.
+
+## A new shard count in a rebuild
+
+`publish --shards` uses a rebalance's seating and a rebuild's upload. Deltas used to wait while any draft with a new plan was written. A rebuild with no base overwrites them whatever its plan, so they now go on.
+It needs the admin right, since it takes spares. Unlike a rebalance, it does not park the shares of nodes that are too full.
