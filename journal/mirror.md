@@ -43,6 +43,11 @@ Two mirrors that face each other make no versions.
 A publish to a copy is allowed, since that is how one fails over. I considered refusing a first delta there without a base, as after a rollback, because the copy may lack the last few.
 It is refused only for a writer that has published to that cluster before. The manual says to resume from the copy's metadata.
 
+## Erasures
+
+The version records the source's mark of its list. When that changes, the mirror sets the copy's list in the draft that brings the rows, so a copy that takes over still leaves those IDs out.
+Setting the list under `--overwrite` would have lifted whatever only the old source had erased before it failed, which is the usual state when failing back. That is refused until the new source has erased them too.
+
 ## Who says what is current
 
 Views come from nodes, may be stale, and have no digests. A status costs a roll call of every node, and lists every version. So there is one new call, which a leader answers only with proof, and holds until the version changes.

@@ -7,7 +7,13 @@
 namespace sheaf {
 
 Status CheckCopyRules(const Catalog& catalog, const BeginDraft& request) {
-  if (!request.copy) return {};
+  if (!request.copy) {
+    const VersionRecord* current = catalog.Current(request.model);
+    const VersionSource* source = current != nullptr ? current->manifest.copied_from() : nullptr;
+    if (source == nullptr || !request.erasures || !request.tables.empty()) return {};
+    return Error(Code::kInvalidArgument, "model ", request.model, " is a copy: erase on the source, ",
+                 source->cluster, ", and the mirror follows. After a fail-over, publish here first");
+  }
   if (request.kind != DraftKind::kPublish || !request.base || request.hold || request.diff)
     return Error(Code::kInvalidArgument, "a mirror's draft is a plain publish with a base");
   if (request.copy->source.cluster.size() > kMaxLabelBytes)

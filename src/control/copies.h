@@ -7,7 +7,8 @@
 
 namespace sheaf {
 
-// For any request to begin. A model has one mirror's draft at a time, which the others join.
+// For any request to begin. A model has one mirror's draft at a time, which the others join. A copy
+// refuses an erasure, which would stop its mirror and leave the source's rows.
 Status CheckCopyRules(const Catalog& catalog, const BeginDraft& request);
 
 // Gives any draft's manifest its source. A copy's also gets the source's metadata, and fails with kConflict

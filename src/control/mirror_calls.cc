@@ -8,7 +8,7 @@ namespace sheaf {
 namespace {
 
 WatchedVersion Describe(const Term& term, const Catalog& catalog, const VersionRecord& version) {
-  WatchedVersion watched{.manifest = version.manifest};
+  WatchedVersion watched{.manifest = version.manifest, .erasures = version.erasures};
   for (const TableRecord& table : version.tables) {
     watched.tables.push_back({table.digest, table.replaced_in, table.ids == IdOrigin::kNumbered});
   }

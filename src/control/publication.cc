@@ -326,7 +326,8 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
   // A draft that can no longer be published ends now, so that its writers stop.
   SHEAF_TRY(Compose(term_.catalog, draft));
   SHEAF_TRY(CheckReservations(draft));
-  if (draft.commit_requested && draft.IsErasure() && term_.catalog.Current(draft.model) == nullptr)
+  if (draft.commit_requested && draft.IsErasure() && !draft.copy &&
+      term_.catalog.Current(draft.model) == nullptr)
     return EraseWithoutVersion(draft);
   if (draft.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
   if (!draft.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {

@@ -62,7 +62,7 @@ Result<CopyStanding> JudgeCopy(const WatchedModel& source, const WatchedModel& c
   const std::string loss = FindWhatWouldBeLost(source, served);
   if (loss.empty()) return CopyStanding::kBehind;
   if (!is_fresh) return CopyStanding::kAhead;
-  if (overwrites) return CopyStanding::kBehind;
+  if (overwrites) return CopyStanding::kForeign;
   return Error(Code::kConflict, "version ", served.number, " of ", copy.cluster, ' ', loss,
                ": to replace it with the source's content, pass --overwrite");
 }
@@ -171,6 +171,21 @@ BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Cr
   for (const std::string& name : crossing.dropped)
     request.tables.push_back({.name = name, .change = ChangeKind::kDrop});
   return request;
+}
+
+bool NeedsErasures(const WatchedModel& source, const WatchedModel& copy) {
+  return BaseOf(source, copy).number == 0 ||
+         copy.version->manifest.source->erasures != source.version->erasures;
+}
+
+Status CheckLiftsNothing(const ErasedIds& own, const ErasedIds& sources) {
+  for (const auto& [table, ids] : own) {
+    const auto theirs = sources.find(table);
+    if (ids.empty() || (theirs != sources.end() && std::ranges::includes(theirs->second, ids))) continue;
+    return Error(Code::kConflict, "the copy has erased IDs of table ", table,
+                 " that the source has not, and they would come back: erase them on the source first");
+  }
+  return {};
 }
 
 std::vector<ScanTable> ScansOf(const Manifest& target, const std::vector<std::string>& whole,

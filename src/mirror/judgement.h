@@ -14,6 +14,7 @@ namespace sheaf {
 
 enum class CopyStanding : uint8_t {
   kBehind,   // the source's version may be copied
+  kForeign,  // likewise, but over a version that the source never had
   kCurrent,  // the copy has it
   kAhead,    // the copy has a later one, so the source must be asked again
 };
@@ -49,6 +50,11 @@ bool HasChangedEverywhere(uint64_t changes, uint64_t rows);
 // everywhere to the whole ones. The request has no key.
 BeginDraft DescribeCopy(const WatchedModel& source, const WatchedModel& copy, Crossing crossing,
                         const std::map<std::string, uint64_t>& counts);
+
+// Whether the copy may have another list of erased IDs than the source's version.
+bool NeedsErasures(const WatchedModel& source, const WatchedModel& copy);
+// kConflict if `own` has an ID that `sources` lacks. Overwriting rows must not bring an erased user back.
+Status CheckLiftsNothing(const ErasedIds& own, const ErasedIds& sources);
 
 // One part's work. Every mirror that joins a draft works out the same.
 struct PartWork {

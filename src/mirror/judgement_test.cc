@@ -32,7 +32,7 @@ WatchedModel CopyOf(const WatchedModel& source) {
 
 std::string RefusalOf(const WatchedModel& source, const WatchedModel& copy) {
   EXPECT_EQ(*JudgeCopy(source, copy, /*is_fresh=*/false, /*overwrites=*/true), CopyStanding::kAhead);
-  EXPECT_EQ(*JudgeCopy(source, copy, /*is_fresh=*/true, /*overwrites=*/true), CopyStanding::kBehind);
+  EXPECT_EQ(*JudgeCopy(source, copy, /*is_fresh=*/true, /*overwrites=*/true), CopyStanding::kForeign);
   return JudgeCopy(source, copy, /*is_fresh=*/true, /*overwrites=*/false).status().message();
 }
 

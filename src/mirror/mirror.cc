@@ -120,8 +120,9 @@ Result<bool> Mirror::Step() {
     return true;
   }
 
-  const Result<CopyJob> found_job = copy.copying ? Join(*source, copy) : Begin(*source, copy);
-  if (found_job.status().code() == Code::kConflict && !copy.copying && WasOvertaken(copy)) return false;
+  const Result<CopyJob> found_job = copy.copying ? Join(*source, copy) : Begin(*source, copy, *standing);
+  if (found_job.status().code() == Code::kConflict && refusal_.ok() && !copy.copying && WasOvertaken(copy))
+    return false;
   SHEAF_TRY(found_job.status());
   const CopyJob& job = *found_job;
   const DraftRef& draft = job.copying.draft;
@@ -151,7 +152,27 @@ Result<WatchedVersion> Mirror::FindInSource(const WatchedModel& source, const Ve
   return FetchVersion(source_->control(), id.number, id.identity);
 }
 
-Result<CopyJob> Mirror::Begin(const WatchedModel& source, const WatchedModel& copy) {
+Result<std::optional<ErasureEdit>> Mirror::ReadErasures(const WatchedModel& source, const WatchedModel& copy,
+                                                        CopyStanding standing) {
+  const bool is_foreign = standing == CopyStanding::kForeign || !copy.version;
+  if (!is_foreign && !NeedsErasures(source, copy)) return std::optional<ErasureEdit>();
+  ErasureListing list;
+  if (source.version->erasures != 0) {
+    SHEAF_ASSIGN(list, erasures_.Read(source_->control()));
+  }
+  if (list.mark != source.version->erasures)
+    return Error(Code::kVersionUnavailable, "the source has changed its erased IDs again");
+  if (is_foreign) {
+    const Result<ErasureListing> own = ErasureReader().Read(copy_->control());
+    if (own.status().code() != Code::kNotFound) SHEAF_TRY(own.status().Within("the copy"));
+    if (own.ok()) refusal_ = CheckLiftsNothing(own->ids, list.ids);
+    SHEAF_TRY(refusal_);
+  }
+  return std::optional(ErasureEdit{.ids = std::move(list.ids), .mode = ErasureMode::kSet});
+}
+
+Result<CopyJob> Mirror::Begin(const WatchedModel& source, const WatchedModel& copy, CopyStanding standing) {
+  SHEAF_ASSIGN(std::optional<ErasureEdit> erasures, ReadErasures(source, copy, standing));
   const WatchedVersion& target = *source.version;
   const VersionId since = BaseOf(source, copy);
   std::optional<WatchedVersion> base = std::exchange(last_target_, std::nullopt);
@@ -168,6 +189,7 @@ Result<CopyJob> Mirror::Begin(const WatchedModel& source, const WatchedModel& co
   if (copy.version) SHEAF_TRY(copier->Sample(target, copy.version->manifest.number, crossing));
   SHEAF_ASSIGN(const auto counts, copier->Count(target, since, crossing.patched));
   BeginDraft request = DescribeCopy(source, copy, crossing, counts);
+  request.erasures = std::move(erasures);
   request.min_copies = options_.min_copies;
   SHEAF_ASSIGN(const DraftStatus draft, copy_->control().Begin(request));
   if (draft.part_count > 1 || !crossing.compared.empty()) {

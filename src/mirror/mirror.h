@@ -11,6 +11,7 @@
 
 #include "mirror/part_copier.h"
 #include "mirror/source_watch.h"
+#include "protocol/erasure_reader.h"
 
 namespace sheaf {
 
@@ -57,7 +58,9 @@ class Mirror {
   PublisherOptions OptionsFor(const std::string& cluster);
   // Gives true if the copy needs nothing more for now. A refusal goes to `refusal_` too.
   Result<bool> Step();
-  Result<CopyJob> Begin(const WatchedModel& source, const WatchedModel& copy);
+  Result<CopyJob> Begin(const WatchedModel& source, const WatchedModel& copy, CopyStanding standing);
+  Result<std::optional<ErasureEdit>> ReadErasures(const WatchedModel& source, const WatchedModel& copy,
+                                                  CopyStanding standing);
   Result<CopyJob> Join(const WatchedModel& source, const WatchedModel& copy);
   // Whether another mirror or publisher has got in first, which is no failure.
   bool WasOvertaken(const WatchedModel& copy);
@@ -77,6 +80,7 @@ class Mirror {
   std::unique_ptr<ControlLink> source_;
   std::unique_ptr<ControlLink> copy_;
   std::vector<std::unique_ptr<PartCopier>> copiers_;
+  ErasureReader erasures_;
   Mirrored mirrored_;
   uint64_t goal_ = 0;  // the source's version when it was first heard
   Status refusal_;

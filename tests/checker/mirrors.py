@@ -77,6 +77,7 @@ class Trainer:
         self.source, self.draw = source, draw
         self.history: dict[int, Tables] = {}
         self.newest = 0
+        self.erased: set[int] = set()
         self.keys = itertools.count()
         self.rebuild()
 
@@ -87,13 +88,20 @@ class Trainer:
         }
 
     def make(self, tables: Tables, command: str, *words: object) -> None:
-        words = ("--key", f"k{next(self.keys)}", "--base", self.newest, *words)
+        if command != "erase":
+            words = ("--key", f"k{next(self.keys)}", "--base", self.newest, *words)
+        tries = 1
         give_up = time.monotonic() + PATIENCE_S
         while (reply := self.source.ask(command, *words)).code != "ok":
             assert time.monotonic() < give_up, reply
+            tries += 1
             time.sleep(0.1)
         number = int(reply.json()["version"])
-        self.history[number] = tables
+        kept = {key: row for key, row in tables["user"].items() if key not in self.erased}
+        # An erasure has no key, so each try may have made a version.
+        for each in range(max(number - tries, self.newest) + 1, number) if command == "erase" else ():
+            self.history[each] = tables | {"user": kept}
+        self.history[number] = tables | {"user": kept}
         self.newest = number
 
     def rebuild(self) -> None:
@@ -114,8 +122,13 @@ class Trainer:
         target = sorted(self.history)[-2]
         self.make(self.history[target], "rollback", "--to", target)
 
+    def erase(self) -> None:
+        row_id = self.draw.choice(IDS[:50])
+        self.erased.add(row_id)
+        self.make(self.history[self.newest], "erase", f"user={row_id}")
+
     def run(self, stop: threading.Event) -> None:
-        steps = itertools.cycle([self.delta, self.delta, self.rollback, self.delta, self.delta, self.rebuild])
+        steps = itertools.cycle([self.delta, self.delta, self.rollback, self.erase, self.delta, self.rebuild])
         while not stop.wait(0.2):
             next(steps)()
 

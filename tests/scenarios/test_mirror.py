@@ -178,6 +178,12 @@ def test_without_a_base_a_sample_shows_which_large_tables_to_send_whole(regions:
     assert regions.moves("--overwrite") == (4000 + 40_000, 0)
 
 
+def test_a_model_with_no_tables_is_copied(regions: Regions) -> None:
+    regions.source.publish({"user": new_rows(range(5))})
+    regions.source.ask("publish", "--drop", "user").json()
+    assert regions.moves() == (0, 0)
+
+
 def test_numbered_rows_stay_numbered(regions: Regions) -> None:
     rows = np.ones((10, 4), np.float32)
     sheaf.publish(regions.source.path, {"t": rows}, model=regions.model)
@@ -221,6 +227,39 @@ def test_failing_over_and_back_needs_no_overwrite_if_nothing_is_lost(regions: Re
         cluster.publish({"user": new_rows([3], WIDE)}, "--delta", "--base", current(cluster)["version"])
     assert_refused(regions.mirror(), "conflict", "--overwrite")
     assert_refused(back.mirror(), "conflict", "--overwrite")
+
+
+def test_erasures_are_made_at_the_source_and_outlast_a_fail_over(regions: Regions) -> None:
+    source, copy = regions.source, regions.copy
+    tables = {"user": new_rows(range(100), WIDE)}
+
+    def assert_copy_lacks(*gone: int) -> None:
+        rows = {key: row for key, row in tables["user"].items() if key not in gone}
+        copy.assert_serves(current(copy)["version"], {"user": rows}, gone=gone)
+
+    def erase(cluster: Cluster, *words: str) -> Reply:
+        return cluster.ask("erase", "--model", regions.model, *words)
+
+    source.publish(tables)
+    erase(source, "user=1,2").json()
+    assert regions.moves() == (98, 0)
+    assert_refused(erase(copy, "user=3"), "invalid_argument", "erase on the source")
+    erase(source, "user=3").json()
+    assert regions.moves() == (0, 1)
+    erase(source, "user=500").json()  # It changes only the list.
+    assert regions.moves() == (0, 0)
+    erase(source, "--lift", "user=2").json()
+    source.publish(tables)
+    assert regions.moves() == (1, 0)
+    assert_copy_lacks(1, 3)
+
+    tables["user"] |= new_rows([500], WIDE)
+    copy.publish(tables)
+    erase(copy, "user=4").json()
+    assert_copy_lacks(1, 3, 4, 500)
+    assert_refused(regions.mirror("--overwrite"), "conflict", "erase them on the source first")
+    erase(source, "user=4").json()
+    assert regions.moves("--overwrite") == (0, 0)
 
 
 def test_a_floor_in_the_sources_terms_refuses_older_content(regions: Regions) -> None:
