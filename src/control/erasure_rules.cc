@@ -115,7 +115,7 @@ Status PlanErasures(const Catalog& catalog, const BeginDraft& request, DraftReco
   if (!request.erasures) return {};
   if (request.kind != DraftKind::kPublish)
     return Error(Code::kInvalidArgument, "only a publish can change which IDs are erased");
-  if (request.tables.empty() && !HasHadVersion(catalog, request.model))
+  if (request.tables.empty() && !request.copy && !HasHadVersion(catalog, request.model))
     return Error(Code::kNotFound, "model ", request.model,
                  " has no version, so nothing can be erased from it");
   uint64_t count = 0;
