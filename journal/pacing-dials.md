@@ -107,6 +107,9 @@ The first cure ran them on the client's own loops until `Connect` returned. [Tha
 
 Keeping that up until the first answer would have moved the edge again: a lookup can need a new link at any age, and then waits for a thread that is meant to yield to it.
 So **a client's thread for handshakes now has the client's own priority,** and the special case is gone. It still keeps OpenSSL off the loops. The only dials for which no lookup waits are those of spare links, which the pace above already holds to a small share.
+With twelve spinning threads on the client's one core, and its router paused after `Connect` so that it must dial 8 shards, the slowest of 30 first lookups took 1.44, 1.72 and 1.20 s before, and 0.47, 0.58 and 0.41 s now, in turns.
+None failed in either, and the old build was at `-O1`. With no router, `Connect` makes those dials itself, and the two did not differ.
+
 Routers and nodes keep nice 10, since there a crowd of strangers competes with lookups. The tables above were taken with clients at nice 10, and were not repeated: arrivals that share cores with running rankers may now cost those more.
 
 ## Wrong guesses
