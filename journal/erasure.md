@@ -1,6 +1,6 @@
 # Every node has the whole list of erased IDs, and each seal applies it
 
-2027-01-10. Code: `src/control/erasure_rules.h`, `erasure_book.h`, `src/shard/erased_shelf.h`, `src/store/local_store_erasure.cc`.
+2027-01-10. Code: `src/control/erasure_rules.h`, `erasure_book.h`, `src/shard/erased_shelf.h`, `src/store/local_store_filters.cc`.
 
 **Problem.** A model tester deleted one user. That aborted a running delta, and the next rebuild brought the user back, as did a rollback. An erasure must outlast anything that a later version can be made from, at no cost to lookups.
 
@@ -38,3 +38,8 @@ Each page has a random salt. Without one, the checksum of a page with one ID wou
 - **A model with only held versions** is the usual state of tomorrow's successor, and has no version to erase from. A held copy for each erasure would never retire. So there the list changes with no version, once two replicas of each shard have the pages.
 - **No retry key.** A key must be refused for other IDs, which needs their fingerprint in the catalog, and 32 bits are enough to find one small ID. Repeating an erasure is harmless instead.
 - **An export needs no controller**, so nodes answer for the list too.
+
+## Replaying deltas on a rebuild
+
+`--replay-since N` uses the same last step of a seal. Keeping the deltas themselves would need a log that compaction leaves alone, and that repairs copy. So each node takes the difference between N and the current version, as it does for a peer, and adds it as a layer.
+That needs N to be retained. It also differs from a log in one way: a row that is again as it was in N, or absent from both, is left to the rebuild.

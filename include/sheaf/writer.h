@@ -127,6 +127,10 @@ struct PublishOptions {
   // Erased in the same version, as by Erase but in this model alone. A draft whose parts come from an export
   // needs that export's; PublishFolder finds them by itself.
   ErasedIds erased;
+  // For a rebuild from a checkpoint of this retained version: each row that deltas have changed, added or
+  // deleted since, up to the commit, stays as they left it. The tables keep their shapes, and the model its
+  // plan.
+  std::optional<uint64_t> replay_since;
 };
 
 struct RollbackOptions {

@@ -63,7 +63,7 @@ PublisherOptions OptionsFor(const Target& target) {
 
 PublishOptions OptionsOf(const OptionFields& fields) {
   const auto& [key, label, base, shrink, reshape, numbering, similar_names, hold, meta, like, writer,
-               min_copies, retire_early, lanes, whole_lanes, shards] = fields;
+               min_copies, retire_early, lanes, whole_lanes, shards, replay_since] = fields;
   return {.key = key,
           .label = label,
           .base = base,
@@ -79,7 +79,8 @@ PublishOptions OptionsOf(const OptionFields& fields) {
           .min_copies = min_copies,
           .retire_early = retire_early,
           .whole_lanes = whole_lanes,
-          .shards = shards};
+          .shards = shards,
+          .replay_since = replay_since};
 }
 
 }  // namespace sheaf::python

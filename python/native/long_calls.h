@@ -25,9 +25,9 @@ using Ids = nb::ndarray<const uint64_t, nb::ndim<1>, nb::c_contig, nb::device::c
 using Rows = nb::ndarray<const uint8_t, nb::ndim<2>, nb::c_contig, nb::device::cpu>;
 // Key, label, base; whether to allow shrinking, reshaping, numbering and similar names; hold, metadata, the
 // predecessor, the writer, the least copies, whether to retire early, the lanes and whether they are whole.
-using OptionFields =
-    std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool, bool, Metadata,
-               std::string, std::string, uint32_t, bool, std::optional<uint32_t>, bool, uint32_t>;
+using OptionFields = std::tuple<std::string, std::string, std::optional<uint64_t>, bool, bool, bool, bool,
+                                bool, Metadata, std::string, std::string, uint32_t, bool,
+                                std::optional<uint32_t>, bool, uint32_t, std::optional<uint64_t>>;
 // The cluster, the model, and the patience in milliseconds.
 using Target = std::tuple<std::string, std::string, double>;
 

@@ -27,6 +27,7 @@ OptionFields: TypeAlias = tuple[
     int | None,
     bool,
     int,
+    int | None,
 ]
 # The cluster, the model, and the patience in milliseconds.
 Target: TypeAlias = tuple[str, str, float]

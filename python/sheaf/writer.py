@@ -72,6 +72,7 @@ class PublishOptions(TypedDict, total=False):
     lanes: int | None  # fixes the plan's lane count, if every table is replaced; 0 frees it again
     whole_lanes: bool  # with `lanes`: each holds every table, so that lookups need no router
     shards: int | None  # a new shard count, if every table is replaced; it needs the admin right
+    replay_since: int | None  # a rebuild keeps what deltas have changed since this retained version
     patience_ms: float  # how long to wait for a leader, or for enough replicas; by default 30 s
 
 
@@ -109,6 +110,7 @@ def native_options(
         options.get("lanes"),
         options.get("whole_lanes", False),
         options.get("shards") or 0,
+        options.get("replay_since"),
     )
     patience_ms = options.get("patience_ms", _DEFAULT_PATIENCE_MS)
     return native_target(cluster, options.get("model", DEFAULT_MODEL), patience_ms), fields

@@ -16,6 +16,7 @@
 #include "control/levels.h"
 #include "control/plan_choice.h"
 #include "control/predecessor.h"
+#include "control/replay.h"
 #include "control/retention.h"
 #include "control/retry_keys.h"
 #include "control/room.h"
@@ -161,7 +162,8 @@ Status PlanPublish(const Term& term, const BeginDraft& request, const ModelScope
 
   const VersionRecord* current = catalog.Current(draft.model);
   if (!draft.terms.wholes.empty()) draft.source = current->manifest.identity;
-  if (!ReplacesEverything(catalog, draft)) {
+  SHEAF_TRY(PlanReplay(catalog, request, draft));
+  if (draft.replays || !ReplacesEverything(catalog, draft)) {
     draft.plan = current->manifest.plan;
     PlaceLikePredecessor(term, draft);
     draft.lanes = request.lanes;

@@ -9,6 +9,7 @@
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/recovery.h"
+#include "control/replay.h"
 #include "control/reruns.h"
 
 namespace sheaf {
@@ -294,6 +295,7 @@ Result<Composition> Compose(const Catalog& catalog, const DraftRecord& draft) {
   composed.version.kind = draft.kind;
   SHEAF_TRY(ComposeSource(catalog, draft, composed.version.manifest));
   ApplyErasures(catalog, draft, composed);
+  SHEAF_TRY(ApplyReplay(catalog, draft, composed));
   SHEAF_TRY(composed.version.manifest.Validate());
   return composed;
 }
@@ -309,10 +311,10 @@ Status SettleDigests(const Catalog& catalog, const DraftRecord& draft,
     const auto erased = left_out.find(entry.name);
     const bool is_known = erased == left_out.end() || erased->second;
     Digest with_erased = digest;
-    if (erased != left_out.end()) with_erased += erased->second.value_or(Digest());
+    if (erased != left_out.end()) with_erased += erased->second.value_or(LeftOutRows()).all;
     if (changes && !is_known &&
         (draft.terms.wholes.contains(entry.name) || draft.terms.declared_rows.contains(entry.name))) {
-      return Error(Code::kUnavailable, "no live node of some shard has counted the erased rows of table ",
+      return Error(Code::kUnavailable, "no live node of some shard has counted the input's rows of table ",
                    entry.name, ": they have restarted");
     }
     if (!changes && is_known && with_erased != candidate.tables[i].digest) {
@@ -403,7 +405,8 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
                                  : old.digest != table.digest || old.overtook || old.rolled_back ||
                                        old.changed_in < catalog.resumed_at;
       const bool is_backup = draft.terms.is_export || (found == before.end() && ReplacesLostCluster(catalog));
-      const bool overwrites = IsRebuilt(draft, entry.name) && old.changed_in > draft.began_at;
+      const bool overwrites =
+          IsRebuilt(draft, entry.name) && !draft.replays && old.changed_in > draft.began_at;
       table.overtook = written && (overwrites || (is_backup && goes_back));
     }
     table.withdrawn_in = table.rolled_back || table.overtook ? table.changed_in : LastWithdrawal(old);

@@ -20,7 +20,7 @@ struct Composition {
 };
 
 // For each table that has a filter, the rows that it removed, if that is known.
-using LeftOut = std::map<std::string, std::optional<Digest>>;
+using LeftOut = std::map<std::string, std::optional<LeftOutRows>>;
 
 // Whether it only patches, and named no base. Such drafts never conflict with each other: each is sealed on
 // whichever version is current when its turn comes.

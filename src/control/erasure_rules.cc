@@ -88,10 +88,10 @@ const TableRecord& RecordOf(const VersionRecord& version, const std::string& nam
   return version.tables[version.manifest.FindTable(name).value_or(0)];
 }
 
-std::optional<Digest> LeftOutOf(const Term& term, const VersionRecord& candidate, uint32_t table) {
+std::optional<LeftOutRows> LeftOutOf(const Term& term, const VersionRecord& candidate, uint32_t table) {
   const Manifest& manifest = candidate.manifest;
   const Placement placement(manifest.plan, manifest.tables[table]);
-  std::vector<std::optional<Digest>> shares(placement.width());
+  std::vector<std::optional<LeftOutRows>> shares(placement.width());
   for (uint32_t shard = 0; shard < manifest.plan.shards; ++shard) {
     const std::optional<uint32_t> lane = placement.CopyOn(shard);
     if (!lane) continue;
@@ -101,10 +101,11 @@ std::optional<Digest> LeftOutOf(const Term& term, const VersionRecord& candidate
         shares[shard - placement.FirstShard(*lane)] = copy->left_out[table];
     }
   }
-  Digest sum;
-  for (const std::optional<Digest>& share : shares) {
+  LeftOutRows sum;
+  for (const std::optional<LeftOutRows>& share : shares) {
     if (!share) return std::nullopt;
-    sum += *share;
+    sum.all += share->all;
+    sum.erased += share->erased;
   }
   return sum;
 }
@@ -225,7 +226,7 @@ LeftOut CollectLeftOut(const Term& term, const DraftRecord& draft) {
   const VersionRecord& candidate = *draft.candidate;
   for (const auto& [name, filter] : draft.erasures.filters) {
     if (const std::optional<uint32_t> table = candidate.manifest.FindTable(name);
-        table && !filter.erased.empty())
+        table && (!filter.erased.empty() || filter.replays))
       left_out[name] = LeftOutOf(term, candidate, *table);
   }
   return left_out;

@@ -13,6 +13,7 @@
 #include "control/input_records.h"
 #include "control/input_rules.h"
 #include "control/plan_choice.h"
+#include "control/replay.h"
 #include "control/reruns.h"
 #include "control/retention.h"
 #include "control/retry_keys.h"
@@ -550,7 +551,7 @@ Status Publication::Propose(DraftRecord& draft) {
   SHEAF_TRY(CheckPatchedRows(term_, draft));
   const LeftOut left_out = CollectLeftOut(term_, draft);
   SHEAF_TRY(SettleDigests(catalog, draft, digests, candidate, left_out));
-  for (const auto& [name, rows] : left_out) draft.erasures.left_out += rows.value_or(Digest()).rows;
+  for (const auto& [name, rows] : left_out) draft.erasures.left_out += rows.value_or(LeftOutRows()).erased;
   AssignNumber(catalog, draft, candidate);
   catalog.stamp.proposed = std::max(catalog.stamp.proposed, catalog.next_number++);
   draft.proposed_in = catalog.stamp.revision.epoch;
@@ -560,6 +561,7 @@ Status Publication::Propose(DraftRecord& draft) {
 void Publication::Publish(DraftRecord& draft) {
   Catalog& catalog = term_.catalog;
   PublishErasures(catalog, draft);
+  std::string overwrote = DescribeOverwritten(catalog, draft);
   ModelRecord& model = catalog.EditModel(draft.model);
   const uint32_t serial = draft.candidate->manifest.model_serial;
   if (std::exchange(model.serial, serial) != serial) {
@@ -600,6 +602,7 @@ void Publication::Publish(DraftRecord& draft) {
   outcome.number = number;
   outcome.content = version.content;
   outcome.left_out = draft.erasures.left_out;
+  outcome.overwrote = std::move(overwrote);
   const bool changes_lanes = draft.ChangesOnlyLanes();
   Close(term_, catalog, draft, std::move(outcome));
   if (changes_lanes) SpreadLanes(version);

@@ -186,6 +186,8 @@ DraftStatus Publication::DescribeOutcome(const DraftOutcome& outcome) const {
   status.error = outcome.error;
   status.left_out = outcome.left_out;
   if (!fully_copied_.contains(outcome.number)) status.warning = DescribeMissingCopies(term_, outcome.number);
+  if (!outcome.overwrote.empty())
+    status.warning += Cat(status.warning.empty() ? "" : "; ", outcome.overwrote);
   if (aborted || term_.now() - decided >= kRouterWarmLimit) return status;
   if (auto detail = AwaitRequirement(outcome.number, decided)) {
     status.phase = DraftPhase::kWarming;

@@ -118,6 +118,7 @@ uint32_t FingerprintWithoutLanes(const BeginDraft& request) {
   }
   for (const std::string& table : request.restored) sum += Checksum(Cat("restored ", table));
   if (request.whole_lanes) sum += Checksum(std::string_view("whole lanes"));
+  if (request.replay_since) sum += Checksum(Cat("replay since ", *request.replay_since));
   if (request.hold) sum += Checksum(std::string_view("hold"));
   for (const auto& [key, value] : request.meta) sum += Checksum(Cat("meta ", key, '=', value));
   return static_cast<uint32_t>(sum);
@@ -157,7 +158,7 @@ Result<bool> IsRetry(const Catalog& catalog, const BeginDraft& request, const Ke
       "other tables, row counts, parts, shards or lanes, or another base, hold or metadata";
   const auto matches = [&](uint32_t stored) {
     return stored == Fingerprint(request) || stored == FingerprintWithoutLanes(request) ||
-           (!request.hold && request.meta.empty() && request.restored.empty() &&
+           (!request.hold && request.meta.empty() && request.restored.empty() && !request.replay_since &&
             stored == Format1Fingerprint(request));
   };
   const std::optional<UsedKey> used = FindPublished(catalog, request.model, request.key, pages);

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "model/records.h"
 
 namespace sheaf {
 
@@ -57,6 +58,13 @@ struct ErasedPageRef {
 // One table's IDs are those of all its pages. Pages overlap only if two drafts changed the list at once.
 using ErasedTable = std::vector<ErasedPageRef>;
 using ErasedList = std::map<std::string, ErasedTable>;  // no table is empty
+
+// What a seal took from a table's input, or from its base.
+struct LeftOutRows {
+  Digest all;  // less what a replay added, so it may wrap round
+  uint64_t erased = 0;
+  SHEAF_FIELDS(all, erased)
+};
 
 // Equal marks mean equal IDs, and 0 means none.
 uint64_t MarkOf(const ErasedTable& table);

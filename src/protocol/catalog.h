@@ -240,7 +240,8 @@ struct TableFilter {
   ErasedTable erased;
   bool base_is_clean = false;  // only the draft's own rows can have those IDs
   bool is_on_source = false;   // the table is patched on the draft's `source`, and not on its `base`
-  SHEAF_FIELDS(erased, base_is_clean, is_on_source)
+  bool replays = false;        // first it gets every change between the draft's `source` and its `base`
+  SHEAF_FIELDS(erased, base_is_clean, is_on_source, replays)
 
   bool operator==(const TableFilter&) const = default;
 };
@@ -279,7 +280,7 @@ struct DraftRecord {
   DraftKind kind = DraftKind::kPublish;
   DraftState state = DraftState::kWriting;
   uint64_t began_at = 0;  // the draft fails if a table that it touches has changed since this version
-  Uid source;             // a rollback's, rebalance's or diff's; it stays retained while the draft is open
+  Uid source;  // a rollback's, rebalance's, diff's or replay's; it stays retained while the draft is open
   bool allow_shrink = false;
   Duration idle_timeout{};
 
@@ -331,11 +332,12 @@ struct DraftRecord {
   std::optional<CopyTerms> copy;
   bool sets_shards = false;  // it is a publish that asked for its plan's shard count
   DraftErasures erasures;
+  bool replays = false;  // since `source` (control/replay.h)
   SHEAF_FIELDS(id, key, fingerprint, label, kind, state, began_at, source, allow_shrink, idle_timeout, plan,
                tables, holders, part_count, parts, senders, candidate, base, proposed_in, attempt,
                hopeless_for, terms, author, model, hold, meta, overtakes_deltas, asked, commit_requested,
                sets_meta, lanes, traffic, is_rerun, disputed_part, writer, min_copies, retire_early,
-               room_round, restored, is_writer_named, unsent_in, copy, sets_shards, erasures)
+               room_round, restored, is_writer_named, unsent_in, copy, sets_shards, erasures, replays)
 
   const DraftTable* FindTable(std::string_view name) const;
   bool IsErasure() const { return erasures.mode && tables.empty(); }
@@ -358,8 +360,9 @@ struct DraftOutcome {
   bool held = false;
   bool model_dropped = false;  // since; so its key names it no longer
   uint64_t left_out = 0;       // rows with erased IDs
+  std::string overwrote;       // which deltas, in words
   SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt, model, held, model_dropped,
-               left_out)
+               left_out, overwrote)
 };
 
 struct SentTables {

@@ -17,6 +17,7 @@ uint64_t InputChecksum(std::span<const TableTally> sent) {
 std::string_view OptionThatNeedsUpgrade(const BeginDraft& request) {
   if (!request.restored.empty()) return "a rollback of single tables";
   if (request.erasures && !request.erasures->ids.empty()) return "erasing IDs";
+  if (request.replay_since) return "--replay-since";
   if (request.whole_lanes) return "whole lanes";
   if (request.copy) return "a mirror";
   if (request.kind == DraftKind::kPublish && request.shards != 0) return "a publish with --shards";

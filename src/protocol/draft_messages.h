@@ -111,11 +111,12 @@ struct BeginDraft {
   // kPublish, which may then have no tables. It takes effect with the version. Only kBeginRebalance may
   // bring one that changes the list.
   std::optional<ErasureEdit> erasures;
-  bool is_admins = false;  // not sent: the leader sets it
+  bool is_admins = false;                // not sent: the leader sets it
+  std::optional<uint64_t> replay_since;  // kPublish. PublishOptions describes it.
   SHEAF_FIELDS(key, label, kind, base, tables, parts, allow_shrink, rollback_to, shards, lanes, traffic,
                idle_timeout, dry_run, attempt, allow_reshape, allow_numbering, allow_similar_names, diff,
                model, hold, meta, asked, is_export, like, writer, min_copies, retire_early, restored,
-               whole_lanes, copy, erasures)
+               whole_lanes, copy, erasures, replay_since)
 };
 
 // Whether it goes to kBeginRebalance, which needs the admin right: spares may take new seats, or it is an

@@ -89,7 +89,7 @@ struct CopyReport {
   bool is_outrun = false;
   DutyOrigin origin = DutyOrigin::kUnknown;  // of a copy that is not held
   // Beside `tables`, if the node sealed it and some table has a filter: the rows that each has lost to that.
-  std::vector<Digest> left_out;
+  std::vector<LeftOutRows> left_out;
   SHEAF_FIELDS(identity, shard, state, error, tables, written, short_of_space_for, is_disk_failure, progress,
                is_outrun, origin, left_out)
 };

@@ -371,9 +371,11 @@ std::optional<SealSpec> CopyKeeper::PlanSeal(const Duty& duty) const {
   if (draft == nullptr || (!draft->base.empty() && !held_.contains({draft->base, duty.key.shard}))) {
     return std::nullopt;
   }
-  const auto is_on_source = [](const auto& filter) { return filter.second.is_on_source; };
+  const auto uses_source = [](const auto& filter) {
+    return filter.second.is_on_source || filter.second.replays;
+  };
   const bool needs_source =
-      !draft->restored.empty() || std::ranges::any_of(draft->erasures.filters, is_on_source);
+      !draft->restored.empty() || std::ranges::any_of(draft->erasures.filters, uses_source);
   if (needs_source && !held_.contains({draft->source, duty.key.shard})) return std::nullopt;
   if (draft->parts.empty()) return SealSpecFor(duty, {}, link_.erased().pages());
   std::optional<std::vector<WriterTally>> writers = intake_.WritersOf(*draft, duty.key.shard);
@@ -385,7 +387,7 @@ std::optional<SealSpec> CopyKeeper::PlanSeal(const Duty& duty) const {
 // former as a candidate of its own, which nobody reads, and the fetch then builds on that.
 std::optional<SealSpec> CopyKeeper::PlanHeadStart(const Duty& duty) {
   const DraftRecord* draft = duty.draft;
-  if (draft == nullptr || draft->parts.empty() || !SameDraftsCopies(duty.key).empty() ||
+  if (draft == nullptr || draft->parts.empty() || draft->replays || !SameDraftsCopies(duty.key).empty() ||
       std::ranges::count(draft->tables, ChangeKind::kPatch, &DraftTable::change) > 0) {
     return std::nullopt;
   }

@@ -153,8 +153,8 @@ class CopyKeeper {
   std::vector<Duty> duties_;                          // most urgent first; they point into the known catalog
   std::map<CopyKey, std::vector<Digest>> held_;       // with the digests of its tables
   std::map<CopyKey, std::vector<uint64_t>> written_;  // as in a CopyReport, for the candidates that it sealed
-  std::map<CopyKey, std::vector<Digest>> left_out_;   // likewise
-  std::map<CopyKey, Effort> efforts_;                 // one stays until its seal or fetch has ended
+  std::map<CopyKey, std::vector<LeftOutRows>> left_out_;  // likewise
+  std::map<CopyKey, Effort> efforts_;                     // one stays until its seal or fetch has ended
   std::map<CopyKey, Manifest> footholds_;  // fetched, and the best base for a current version that is missing
   std::map<ModelShard, ShardProgress> progress_;  // one for the shard of each effort
   bool watching_progress_ = false;

@@ -76,6 +76,7 @@ SealSpec SealSpecFor(const Duty& duty, std::vector<WriterTally> writers, const E
     if (const auto filter = draft.erasures.filters.find(entry.name); filter != draft.erasures.filters.end()) {
       for (const ErasedPageRef& page : filter->second.erased)
         table.erased.push_back(erased.at(page.checksum));
+      if (filter->second.replays) table.replays_from = {draft.source, duty.key.shard};
       table.base_is_clean = filter->second.base_is_clean;
       if (filter->second.is_on_source) table.lender = {draft.source, duty.key.shard};
     }

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "model/erasures.h"
 #include "store/chain.h"
 #include "store/copy.h"
 
@@ -34,7 +35,7 @@ struct CopyList {
 struct HeldCopy {
   RecordHandle record;
   CopyHandle copy;
-  std::vector<Digest> left_out;  // As ShardStore::LeftOutOf gives it.
+  std::vector<LeftOutRows> left_out;  // As ShardStore::LeftOutOf gives it.
 
   static HeldCopy Of(RecordHandle record, std::vector<std::shared_ptr<const Snapshot>> snapshots) {
     CopyHandle copy = std::make_shared<Copy>(record->key, record->tables, std::move(snapshots), record->note);

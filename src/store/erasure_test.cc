@@ -42,7 +42,7 @@ TEST_F(StoreErasure, ARebuildIsSealedAgainWithAnyListInTheMemoryOfOneCopy) {
     spec.key = Key(number);
     spec.tables[0].erased = {PageOf(ids)};
     ASSERT_OK(node_.store->Seal(spec));
-    EXPECT_EQ(node_.store->LeftOutOf(spec.key).at(0).rows, ids.empty() ? 0 : 2);
+    EXPECT_EQ(node_.store->LeftOutOf(spec.key).at(0).erased, ids.empty() ? 0 : 2);
     node_.models[number] = Without(all_, ids);
   }
   EXPECT_TRUE(node_.ServesAll());

@@ -42,7 +42,7 @@ struct ReservedDraft {
   std::map<std::string, ExpectedTable> tables;  // Announced or seen.
   // Set once the heap alone is too small: what the free slots of those tables can take.
   uint64_t reused_bytes = 0;
-  // The replaced tables that have lost rows to erasure, as they were before, for the next seal.
+  // The replaced tables that have been filtered, as they were before, for the next seal.
   std::map<std::string, Snapshot::Handle> unfiltered;
 };
 
@@ -76,9 +76,9 @@ class LocalStore final : public ShardStore {
     const Result<ReservedDraft*> draft = FindDraft(key);
     return draft.ok() ? (*draft)->records.DistinctUpserts(table) : std::nullopt;
   }
-  std::vector<Digest> LeftOutOf(const CopyKey& key) const override {
+  std::vector<LeftOutRows> LeftOutOf(const CopyKey& key) const override {
     const auto held = copies_.find(key);
-    return held != copies_.end() ? held->second.left_out : std::vector<Digest>();
+    return held != copies_.end() ? held->second.left_out : std::vector<LeftOutRows>();
   }
   void CloseDraft(const DraftKey& key) override;
   void Drop(const CopyKey& key) override;
@@ -110,8 +110,13 @@ class LocalStore final : public ShardStore {
   Result<CopyHandle> SealNew(const SealSpec& spec, Draft* draft, std::optional<Conflict>* conflict);
   Result<SealedTable> SealOne(const SealTable& table, const HeldCopy* base, Draft* draft, bool reuses_slots,
                               TableBuilder& builder) const;
-  Result<std::vector<Digest>> LeaveOutErased(const SealSpec& spec, std::span<SealedTable> tables,
-                                             SegmentShelf& shelf);
+  Result<std::vector<LeftOutRows>> Filter(const SealSpec& spec, std::span<SealedTable> tables,
+                                          SegmentShelf& shelf);
+  // Writes one table's chunks of a new layer, if it needs any.
+  using LayerWriter =
+      std::function<Status(size_t table, const std::function<Status(const RecordBatch&)>& write)>;
+  Result<std::vector<Digest>> AddLayer(const SealSpec& spec, std::span<SealedTable> tables,
+                                       SegmentShelf& shelf, const LayerWriter& fill);
   Status EnsureDurable(const CopyKey& key);
 
   Result<bool> MaintainStep();

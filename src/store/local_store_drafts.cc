@@ -44,6 +44,7 @@ std::vector<CopyKey> BasesOf(const SealSpec& spec) {
   if (spec.base) bases.insert(*spec.base);
   for (const SealTable& table : spec.tables) {
     if (table.lender) bases.insert(*table.lender);
+    if (table.replays_from) bases.insert(*table.replays_from);
   }
   return {bases.begin(), bases.end()};
 }
@@ -250,7 +251,7 @@ Result<CopyHandle> LocalStore::SealNew(const SealSpec& spec, Draft* draft,
     if (!sealed.ok()) return sealed.status().Within(Cat("table '", table.name, "'"));
     tables.push_back(*std::move(sealed));
   }
-  SHEAF_ASSIGN(std::vector<Digest> left_out, LeaveOutErased(spec, tables, shelf));
+  SHEAF_ASSIGN(std::vector<LeftOutRows> left_out, Filter(spec, tables, shelf));
   for (size_t i = 0; i < tables.size(); ++i) {
     record.tables.push_back({spec.tables[i].name, spec.tables[i].row_bytes, tables[i].snapshot->digest()});
     record.chains.push_back(std::move(tables[i].chain));

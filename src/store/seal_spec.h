@@ -42,6 +42,8 @@ struct SealTable {
   std::optional<CopyKey> lender;         // If set, it is the base for this table.
   std::vector<ErasedPageHandle> erased;  // Rows with these IDs are left out, wherever they came from.
   bool base_is_clean = false;            // The base has no such row.
+  // For a replaced table: it first gets each row and delete that turns this copy's table into the base's.
+  std::optional<CopyKey> replays_from;
 };
 
 // A draft has tallies for each writer and table, so they stay encoded, and copies share them.

@@ -148,8 +148,9 @@ class ShardStore {
   // How many different IDs an open draft upserts in a table that it patches. Nothing before it is sealed.
   virtual std::optional<uint64_t> CountPatched(const DraftKey& draft, const std::string& table) = 0;
 
-  // The rows that SealTable::erased took out of each table, if this process sealed the copy with any such.
-  virtual std::vector<Digest> LeftOutOf(const CopyKey& key) const = 0;
+  // The rows that `erased` and `replays_from` took out of each table, if this process sealed it with any
+  // such.
+  virtual std::vector<LeftOutRows> LeftOutOf(const CopyKey& key) const = 0;
 
   // Forgets a draft, sealed or not, and frees whatever no copy needs. An unknown draft is fine.
   virtual void CloseDraft(const DraftKey& draft) = 0;

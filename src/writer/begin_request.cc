@@ -35,6 +35,7 @@ BeginDraft RequestWith(const PublishOptions& options, uint32_t parts) {
                      .min_copies = options.min_copies,
                      .retire_early = options.retire_early,
                      .whole_lanes = options.whole_lanes};
+  request.replay_since = options.replay_since;
   if (!options.erased.empty()) Normalize(request.erasures.emplace(ErasureEdit{.ids = options.erased}).ids);
   return request;
 }

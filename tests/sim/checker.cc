@@ -171,7 +171,12 @@ Checker::Version Checker::Predict(const Intent& intent, const Manifest& manifest
   const uint64_t over = version.origin;
   if (request.kind == DraftKind::kPublish) {
     CheckBase(request, manifest, version.content);
-    version.content = Apply(intent, std::move(version.content));
+    const Content served = std::exchange(version.content, Apply(intent, version.content));
+    if (request.replay_since) {
+      const Content rebuilt = version.content;
+      version.content = Replay(intent, versions_[*request.replay_since].content, served, rebuilt);
+      if (version.content != rebuilt) simulator_.Count("rebuilds with deltas replayed");
+    }
     version.origin = manifest.number;
     const auto replaced = std::ranges::count(request.tables, ChangeKind::kReplace, &TableChange::change);
     if (replaced == std::ssize(version.content) && !request.tables.empty()) version.manifest.meta.clear();

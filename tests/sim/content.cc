@@ -38,6 +38,23 @@ Content Apply(const Intent& publish, Content content) {
   return content;
 }
 
+Content Replay(const Intent& publish, const Content& since, const Content& served, Content rebuilt) {
+  for (const TableChange& change : publish.request.tables) {
+    if (change.change != ChangeKind::kReplace || !served.contains(change.name)) continue;
+    const Rows before = since.contains(change.name) ? since.at(change.name).rows : Rows();
+    const Rows& now = served.at(change.name).rows;
+    const size_t size = change.shape->row_bytes();
+    for (const auto& [id, flavour] : now) {
+      if (!before.contains(id) || RowBytes(id, before.at(id), size) != RowBytes(id, flavour, size))
+        rebuilt[change.name].rows[id] = flavour;
+    }
+    for (const auto& [id, flavour] : before) {
+      if (!now.contains(id)) rebuilt[change.name].rows.erase(id);
+    }
+  }
+  return rebuilt;
+}
+
 void Apply(const ErasureEdit& edit, Erased& erased) {
   if (edit.mode == ErasureMode::kSet) erased.clear();
   for (const auto& [table, ids] : edit.ids) {

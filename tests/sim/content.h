@@ -47,6 +47,9 @@ struct Intent {
 // What a publish makes of `content`.
 Content Apply(const Intent& publish, Content content);
 
+// Gives the replaced tables of `rebuilt` every change from `since` to `served`.
+Content Replay(const Intent& publish, const Content& since, const Content& served, Content rebuilt);
+
 using Erased = std::map<std::string, std::set<uint64_t>>;  // by table
 
 void Apply(const ErasureEdit& edit, Erased& erased);

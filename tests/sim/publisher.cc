@@ -39,7 +39,8 @@ constexpr double kRerunChance = 0.08;
 constexpr double kAnyBaseChance = 0.15;
 constexpr double kLiftChance = 0.25;
 constexpr double kErasedShare = 0.08;
-constexpr double kDiffChance = 0.6;
+constexpr double kDiffChance = 0.55;
+constexpr double kPlainChance = 0.3;
 constexpr double kExportChance = 0.2;
 constexpr double kReplacedShare = 0.7;
 constexpr double kPatchedShare = 0.15;
@@ -279,10 +280,11 @@ void Publisher::AddErasures(Intent& intent) {
   const auto is_whole = [](const TableChange& table) { return table.change == ChangeKind::kReplace; };
   const VersionRecord* current = world_.checker.newest().Current(request.model);
   if (current == nullptr || intent.contradictory || !std::ranges::all_of(request.tables, is_whole) ||
-      !world_.checker.Knows(current->manifest.number) || !simulator_.Chance(kDiffChance))
+      !world_.checker.Knows(current->manifest.number) || simulator_.Chance(kPlainChance))
     return;
-  // It keeps most of the served rows, so that it sends only a few.
-  request.diff = true;
+  // It keeps most of the served rows, so that a diff sends only a few.
+  request.diff = simulator_.Chance(kDiffChance);
+  if (!request.diff) request.replay_since = simulator_.Pick(world_.checker.newest().versions).manifest.number;
   request.parts = 1;
   request.lanes.reset();
   request.whole_lanes = false;

@@ -56,7 +56,7 @@ class Publisher {
   Intent TrainersIntent();
   Intent ErasersIntent();
   ErasureEdit RandomErasures(bool lifts);
-  // In runs with erasures: makes it a diff, a successor, or the publish of an export.
+  // In runs with erasures: makes it a diff, a replay, a successor, or the publish of an export.
   void AddErasures(Intent& intent);
   // True if that makes the whole intent.
   bool ChooseRollout(BeginDraft& request);

@@ -116,6 +116,8 @@ void AddPublishFlags(Command& command, PublishOptions& options, std::vector<std:
       .Option("--hold", &options.hold,
               "Do not make the version current: it is read by number until it is promoted")
       .Option("--base", &options.base, "Fail if a table that this touches has changed since version N")
+      .Option("--replay-since", &options.replay_since,
+              "Keep what deltas have changed since this retained version, on top of a rebuild")
       .Option("--writer", &options.writer,
               "Tells writers apart, each of which must give --base once after a rollback")
       .Option("--min-copies", &options.min_copies,
