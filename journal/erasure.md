@@ -36,8 +36,24 @@ Each page has a random salt. Without one, the checksum of a page with one ID wou
 - **A diff.** It sends no row that it has seen served. If an erasure removes one meanwhile, nobody has that row to add to the checksum of the whole input, and the commit would fail. So a diff is sealed on the version that it compared with. That is also right if the ID is lifted again before the commit.
 - **A rebuild's second seal.** The store finds a table that it has already built by its chain of layers, and the layer of deletes hid it. The table would have been built twice, in twice the memory. The draft now keeps it as it was before the filter.
 - **A model with only held versions** is the usual state of tomorrow's successor, and has no version to erase from. A held copy for each erasure would never retire. So there the list changes with no version, once two replicas of each shard have the pages.
+- **A lost list** stops its model, since going on would serve erased rows. The way out is to lift the table, which at first made a version like any erasure. The simulation's restores of mixed disks lost the current version too, so the lift needed a rebuild and the rebuild a lift. Such a lift now makes no version.
+- **Successors**, as a model tester found. Dropping a model cut the chain between its neighbours, and lifting a whole table also lifted what only a successor had erased. Both brought a user back. The chain is now joined, and a lift passes on only its own model's IDs.
 - **No retry key.** A key must be refused for other IDs, which needs their fingerprint in the catalog, and 32 bits are enough to find one small ID. Repeating an erasure is harmless instead.
 - **An export needs no controller**, so nodes answer for the list too.
+
+## Rough times
+
+From Python at 2 x 3, at `-O1`, on eight cores at a load of 70 to 100, with rows of 64 B. Two models of a million rows were timed alternately, three to seven times. The list had a million IDs, of which 1% had rows.
+
+| Median; worst | Seconds, no list | With it | A node's CPU in ms, no list | With it |
+|---|---|---|---|---|
+| A delta of 100 rows | 0.27; 0.39 | 0.26; 0.53 | 9; 14 | 9; 15 |
+| A delta of 100,000, while that searched the table for the whole list | 0.45; 0.49 | 0.89; 1.04 | 35; 49 | 103; 133 |
+| A rebuild | 1.2; 1.4 | 1.7; 1.9 | 126; 164 | 231; 232 |
+| Erasing one ID, with the search of retained versions | 0.53; 0.81 | 1.4; 2.7 | 18; 32 | 82; 150 |
+
+So a delta now goes through its own IDs unless it is longer than the list. Rebuilds and erasures still look up every listed ID on every node, at about 70 ms a million, though only one shard can have it.
+Erasing a million IDs that all had rows took 1.6, 1.6 and 3.6 s, and 3 million more 8.9 s once. A rebuild of which five rows in six were erased took 11 s against 1.9, in other runs and not alternately; we did not trace that.
 
 ## Replaying deltas on a rebuild
 

@@ -9,7 +9,10 @@ namespace sheaf {
 namespace {
 
 constexpr const char* kLostAdvice =
-    ": start a node that has it, or else run `sheaf erase --lift TABLE=all` and repeat the erasures";
+    ": start a node that has it, or else run `sheaf erase --lift TABLE=all` and repeat all of that table's "
+    "erasures";
+
+Status Lost(Code code) { return Error(code, "no live node has the whole list of erased IDs", kLostAdvice); }
 
 const ErasedList& ListFor(const Catalog& catalog, const DraftRecord& draft) {
   return draft.erasures.list ? *draft.erasures.list : catalog.Model(draft.model).erased;
@@ -145,10 +148,8 @@ std::optional<Obstacle> FindErasureObstacle(const Term& term, const BeginDraft& 
   }
   const std::set<uint64_t> lacked =
       term.erasures.LackedFor(ListBefore(term.catalog, draft), *request.erasures);
-  if (lacked.empty()) return std::nullopt;
-  return Obstacle{term.erasures.IsAnyLost(term, lacked)
-                      ? Cat("no live node has the whole list of erased IDs", kLostAdvice)
-                      : "the leader is reading the list of erased IDs from the nodes"};
+  if (lacked.empty() || term.erasures.IsAnyLost(term, lacked)) return std::nullopt;
+  return Obstacle{"the leader is reading the list of erased IDs from the nodes"};
 }
 
 Status EditErasures(Term& term, const BeginDraft& request, DraftRecord& draft) {
@@ -157,6 +158,8 @@ Status EditErasures(Term& term, const BeginDraft& request, DraftRecord& draft) {
   const ErasedList& before = ListBefore(catalog, draft);
   if (Inherits(catalog, draft) && !before.empty()) own.list = before;
   if (!request.erasures) return {};
+  // A caller would take kUnavailable for no answer, and ask again.
+  if (!term.erasures.LackedFor(before, *request.erasures).empty()) return Lost(Code::kNotFound);
   EditedList edited = term.erasures.Edit(before, *request.erasures);
   own.added = edited.added;
   own.lifted = edited.lifted;
@@ -200,18 +203,31 @@ void ApplyErasures(const Catalog& catalog, const DraftRecord& draft, Composition
 
 Status CheckErasuresExist(const Term& term, const DraftRecord& draft) {
   if (!term.erasures.IsAnyLost(term, ErasedPagesOf(draft))) return {};
-  if (draft.erasures.added + draft.erasures.lifted > 0 && DescribeLostErasures(term).empty())
+  if (draft.erasures.added + draft.erasures.lifted > 0 &&
+      term.erasures.IsAnyLost(term, NewPagesOf(term.catalog, draft)))
     return Error(Code::kUnavailable, "the leader changed before any live node had the erased IDs: try again");
-  return Error(Code::kUnavailable, "no live node has the whole list of erased IDs", kLostAdvice);
+  return draft.state == DraftState::kWriting && MakesNoVersion(term, draft) ? Status()
+                                                                            : Lost(Code::kUnavailable);
+}
+
+bool MakesNoVersion(const Term& term, const DraftRecord& draft) {
+  if (!draft.IsErasure() || draft.copy) return false;
+  return term.catalog.Current(draft.model) == nullptr ||
+         (draft.erasures.mode == ErasureMode::kLift &&
+          term.erasures.IsAnyLost(term, ErasedPagesOf(term.catalog.Model(draft.model).erased)));
+}
+
+std::set<uint64_t> NewPagesOf(const Catalog& catalog, const DraftRecord& draft) {
+  std::set<uint64_t> pages = ErasedPagesOf(ListFor(catalog, draft));
+  for (const uint64_t page : ErasedPagesOf(catalog.Model(draft.model).erased)) pages.erase(page);
+  return pages;
 }
 
 std::vector<std::string> DescribeLostErasures(const Term& term) {
   std::vector<std::string> warnings;
   const auto check = [&](const std::string& name, const ModelRecord& model) {
     for (const auto& [table, pages] : model.erased) {
-      std::set<uint64_t> checksums;
-      for (const ErasedPageRef& page : pages) checksums.insert(page.checksum);
-      if (!term.erasures.IsAnyLost(term, checksums)) continue;
+      if (!term.erasures.IsAnyLost(term, ErasedPagesOf(ErasedList{{table, pages}}))) continue;
       warnings.push_back(Cat("no live node has the whole list of erased IDs of table ", table, " in model ",
                              name, ", so it cannot be published to", kLostAdvice));
     }

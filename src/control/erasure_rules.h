@@ -4,6 +4,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,11 @@ void ApplyErasures(const Catalog& catalog, const DraftRecord& draft, Composition
 
 // kUnavailable if the draft needs pages that nobody has.
 Status CheckErasuresExist(const Term& term, const DraftRecord& draft);
+// Whether the erasure only changes the list: its model has no current version, or it is the way out of a lost
+// list, and the version may be lost too.
+bool MakesNoVersion(const Term& term, const DraftRecord& draft);
+// Those of the draft's own list that the model's lacks.
+std::set<uint64_t> NewPagesOf(const Catalog& catalog, const DraftRecord& draft);
 // For the status.
 std::vector<std::string> DescribeLostErasures(const Term& term);
 

@@ -75,6 +75,15 @@ Status CheckUnread(const Term& term, const std::string& model, Duration age) {
                " silent or has just started", advice);
 }
 
+Status CheckErasuresOutlive(const Catalog& catalog, const std::string& name) {
+  const ModelRecord& model = catalog.Model(name);
+  const auto is_successor = [&](const auto& other) { return other.second.predecessor == model.serial; };
+  if (model.erased.empty() || std::ranges::any_of(catalog.models, is_successor)) return {};
+  return Error(Code::kConflict, "the model ", name, " has ", CountErased(model.erased),
+               " erased IDs, which no successor has taken on, so a later model would serve them again: "
+               "publish its successor first, or pass --force");
+}
+
 }  // namespace
 
 Status ApplyVersionChange(Term& term, const ChangeVersion& request, const ModelScope& scope) {
@@ -103,6 +112,7 @@ Status ApplyDrop(Term& term, const DropModel& request, Duration age) {
   for (const VersionRecord& version : catalog.versions) {
     if (is_its(version)) SHEAF_TRY(CheckNotPinned(version));
   }
+  if (!request.force) SHEAF_TRY(CheckErasuresOutlive(catalog, name));
   if (!request.force) SHEAF_TRY(CheckUnread(term, name, age));
 
   // Their outcomes stay, for publishers that wait to hear them, but a new model must not find its keys there.
@@ -116,6 +126,12 @@ Status ApplyDrop(Term& term, const DropModel& request, Duration age) {
   }
   Remove(catalog, request.ticket.attempt, is_its);
   ForgetKeys(catalog, name);
+  // An erasure in its predecessor must still reach its successors.
+  const ModelRecord dropped = catalog.models.at(name);
+  for (auto& [other, model] : catalog.models) {
+    if (catalog.HasModel(name) && model.predecessor == dropped.serial)
+      model.predecessor = dropped.predecessor;
+  }
   catalog.models.erase(name);
   RecordEvent(term, catalog, {.action = "drop-model", .detail = "with all its versions", .model = name});
   return {};

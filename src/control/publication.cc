@@ -20,7 +20,6 @@
 #include "control/room.h"
 #include "control/served.h"
 #include "control/writers.h"
-#include "protocol/erasure_messages.h"
 
 namespace sheaf {
 namespace {
@@ -327,9 +326,7 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
   // A draft that can no longer be published ends now, so that its writers stop.
   SHEAF_TRY(Compose(term_.catalog, draft));
   SHEAF_TRY(CheckReservations(draft));
-  if (draft.commit_requested && draft.IsErasure() && !draft.copy &&
-      term_.catalog.Current(draft.model) == nullptr)
-    return EraseWithoutVersion(draft);
+  if (draft.commit_requested && MakesNoVersion(term_, draft)) return EraseWithoutVersion(draft);
   if (draft.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
   if (!draft.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {
     return Error(Code::kCancelled, "the draft was abandoned: no writer was heard from for ",
@@ -338,10 +335,9 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
   return draft.kind == DraftKind::kRebalance && !progress.reserving ? AssignSenders(draft) : Status();
 }
 
-// A model with only held versions has none to take the rows from. Its outcome is marked as held, and
-// repeats the last number.
+// Its outcome is marked as held, and repeats the last number.
 Status Publication::EraseWithoutVersion(DraftRecord& draft) {
-  if (!HasTurn(draft) || !term_.erasures.AreDurable(term_, ErasedPagesOf(draft))) {
+  if (!HasTurn(draft) || !term_.erasures.AreDurable(term_, NewPagesOf(term_.catalog, draft))) {
     if (term_.now() - ProgressOf(draft).began < kErasureLimit) return {};
     return Error(Code::kUnavailable, "too few nodes have stored the erased IDs");
   }

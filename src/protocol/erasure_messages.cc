@@ -16,12 +16,16 @@ void AddPages(const ErasedList& list, std::set<uint64_t>& pages) {
 Result<ErasuresReply> AnswerFor(const ErasedList& list, const ErasedPages& pages,
                                 std::optional<uint64_t> page) {
   if (!page) return ErasuresReply{.list = list};
-  std::set<uint64_t> listed;
-  AddPages(list, listed);
-  if (!listed.contains(*page)) return ErasuresReply();
+  if (!ErasedPagesOf(list).contains(*page)) return ErasuresReply();
   const auto found = pages.find(*page);
   if (found != pages.end()) return ErasuresReply{.page = *found->second};
   return Error(Code::kUnavailable, "it lacks a part of the list of erased IDs");
+}
+
+std::set<uint64_t> ErasedPagesOf(const ErasedList& list) {
+  std::set<uint64_t> pages;
+  AddPages(list, pages);
+  return pages;
 }
 
 std::set<uint64_t> ErasedPagesOf(const DraftRecord& draft) {

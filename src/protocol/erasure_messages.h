@@ -30,7 +30,8 @@ struct ErasuresReply {
 Result<ErasuresReply> AnswerFor(const ErasedList& list, const ErasedPages& pages,
                                 std::optional<uint64_t> page);
 
-// The checksums of the pages that the draft's nodes need, and of all that the catalog names.
+// The checksums of the list's pages, of those that the draft's nodes need, and of all that the catalog names.
+std::set<uint64_t> ErasedPagesOf(const ErasedList& list);
 std::set<uint64_t> ErasedPagesOf(const DraftRecord& draft);
 std::set<uint64_t> ErasedPagesOf(const Catalog& catalog);
 

@@ -44,7 +44,7 @@ Result<std::vector<uint64_t>> FindErased(const SealTable& table, const Snapshot&
   for (const ErasedPageHandle& page : table.erased) listed += page->ids.size();
   std::vector<uint64_t> found;
   const uint64_t written = draft != nullptr ? draft->UpsertsFor(table.name).rows : 0;
-  if (!table.base_is_clean || written * table.erased.size() > listed) {
+  if (!table.base_is_clean || written > listed) {
     for (const ErasedPageHandle& page : table.erased) SHEAF_TRY(AddHeld(content.view(), page->ids, found));
   } else if (const std::optional<Layer> layer = written > 0 ? draft->LayerFor(table.name) : std::nullopt) {
     SHEAF_ASSIGN(const std::vector<uint64_t> ids, UpsertedIds(shelf, *layer, table.row_bytes));

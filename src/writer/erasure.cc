@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/erasure_reader.h"
 #include "writer/fetch_rows.h"
 
 namespace sheaf {
@@ -76,6 +77,25 @@ std::vector<uint64_t> FindVersionsWithRows(const PublisherOptions& options, cons
   return versions;
 }
 
+// A lift passes on only the IDs that its own model had erased, and not a successor's other ones.
+ErasedIds LiftsToPassOn(ControlLink& link, const ErasedIds& lifted) {
+  const Result<ClusterStatus> status = link.control().GetStatus();
+  if (status.ok() && std::ranges::count(status->models, link.options().model, &ModelStatus::predecessor) == 0)
+    return {};
+  Result<ErasureListing> listing = ErasureReader().Read(link.control());
+  if (!listing.ok()) {
+    link.Notice(Cat("the lift does not reach the model's successors: ", listing.status().message()));
+    return {};
+  }
+  ErasedIds passed;
+  for (const auto& [name, ids] : lifted) {
+    const std::vector<uint64_t>& listed = listing->ids[name];
+    ForEachCommon(listed, ids.empty() ? listed : ids,
+                  [&, &name = name](size_t i) { passed[name].push_back(listed[i]); });
+  }
+  return passed;
+}
+
 }  // namespace
 
 Result<Erased> EraseIds(ControlLink& link, EraseOptions options) {
@@ -93,6 +113,7 @@ Result<Erased> EraseIds(ControlLink& link, EraseOptions options) {
   edit.checks_names = true;
   edit.salt = Uid::New();  // One for all models, so that those with the same list go on sharing its pages.
 
+  const ErasedIds passed_on = options.lift ? LiftsToPassOn(link, edit.ids) : ErasedIds();
   std::vector<Erased> done;
   for (std::vector<std::string> models = {link.options().model}; done.size() < models.size();) {
     PublisherOptions own = link.options();
@@ -108,10 +129,15 @@ Result<Erased> EraseIds(ControlLink& link, EraseOptions options) {
     if (!status.ok() && done.empty()) return status.status();
     if (!status.ok()) {
       return Error(Code::kUnknownOutcome, "it is done in model ", models.front(), ", but perhaps not in its ",
-                   "successor ", own.model, ", so repeat it (", status.status().message(), ")");
+                   "successor ", own.model, ", so repeat it there and in any other (",
+                   status.status().message(), ")");
     }
+    if (options.lift) edit.ids = passed_on;
     for (const ModelStatus& model : status->models) {
-      if (model.predecessor == own.model && !Lists(models, model.name)) models.push_back(model.name);
+      if (model.name == models.front() && !model.predecessor.empty() && done.empty() && !options.lift)
+        link.Notice(Cat("its predecessor, ", model.predecessor, ", is left as it is"));
+      if (model.predecessor == own.model && !edit.ids.empty() && !Lists(models, model.name))
+        models.push_back(model.name);
     }
     if (!options.lift) erased->retained = FindVersionsWithRows(own, *status, edit.ids, erased->version);
     done.push_back(*std::move(erased));

@@ -132,6 +132,10 @@ class Publisher:
         changes = [self._patch("tiny", (table["dim"], table["dtype"]))]
         return self._perform(self._next(changes=changes, options=[*ALLOW], base=base), calm=True)
 
+    def erase_little(self) -> bool:
+        """Likewise, with a few tries."""
+        return any(self._erase(["items"], lifts=False, calm=True) for _ in range(3))
+
     def rebalance(self, *options: str) -> bool:
         """Likewise."""
         return self._perform(self._next(kind="rebalance", options=list(options)), calm=True)
@@ -192,7 +196,8 @@ class Publisher:
                     if operation and self.rolls_out and self._random.random() < ROLLOUT_SHARE:
                         operation = self._roll_out(operation, versions, served[-1]["version"])
                     if self.erases and self._random.random() < ERASURE_SHARE:
-                        self._erase(served[-1])
+                        tables = self._random.sample(sorted(served[-1]["tables"]), 2)
+                        self._erase(tables, lifts=self._random.random() < LIFT_SHARE, calm=False)
                     if operation:
                         self._perform(operation, calm=False)
 
@@ -210,10 +215,9 @@ class Publisher:
         base = versions[-1]["version"] if self._needs_base else None
         return self._next(changes=changes, options=[*ALLOW], base=base, parts=draw.choice((0, 0, 0, 2)))
 
-    def _erase(self, current: dict[str, Any]) -> None:
+    def _erase(self, tables: list[str], lifts: bool, calm: bool) -> bool:
         draw = self._random
-        mode: Literal["erase", "lift"] = "lift" if draw.random() < LIFT_SHARE else "erase"
-        tables = draw.sample(sorted(current["tables"]), draw.randint(1, 2))
+        mode: Literal["erase", "lift"] = "lift" if lifts else "erase"
         changes = [Change(name, mode, TABLES[name].shapes[0], draw.getrandbits(63)) for name in tables]
         operation = self._next(kind="erase", changes=changes)
         self._scratch.mkdir(parents=True, exist_ok=True)
@@ -224,7 +228,7 @@ class Publisher:
             words.append(f"{change.table}=@{file}")
         self._log.add("operation", operation=dataclasses.asdict(operation))
         start, process = time.time(), self._service.begin("erase", *words)
-        if draw.random() < SABOTAGE_SHARE:
+        if not calm and draw.random() < SABOTAGE_SHARE:
             time.sleep(draw.uniform(0, self._usual_s))
             process.send_signal(draw.choice((signal.SIGKILL, signal.SIGINT)))
         reply = finish(process)
@@ -232,20 +236,23 @@ class Publisher:
         if reply.code == "ok":
             self._confirmed.set()
             self._log.add("attempt", code="ok", version=reply.json()["version"], **told)
-            return
+            return True
         self._log.add("attempt", code=reply.code, version=None, **told)
         if reply.code in UNCERTAIN and (version := self._find_erasure(operation.key)):
             # Nobody has been told that every reader has it, as a publish that returns would tell.
             self._log.add("attempt", code="ok", version=version, is_unconfirmed=True, **told)
+        return False
 
     def _find_erasure(self, label: str) -> int | None:
         """An erasure has no retry key. Once its draft has ended, the history says how."""
         give_up = time.monotonic() + RESOLVE_PATIENCE_S
+        suspects: set[str] | None = None  # the drafts with random keys that have been open ever since
         while time.monotonic() < give_up:
             reply = self._service.ask("status")
-            status: Any = reply.json() if reply.code == "ok" else {"leader": None}
-            is_open = not status["leader"] or any(each["label"] == label for each in status["drafts"])
-            if not (is_open or status["awaited"]) and (history := self._service.ask("history")).code == "ok":
+            if reply.code == "ok" and (status := reply.json())["leader"] and not status["awaited"]:
+                keys = {each["key"] for each in status["drafts"] if "-" not in each["key"]}
+                suspects = keys if suspects is None else suspects & keys
+            if suspects == set() and (history := self._service.ask("history")).code == "ok":
                 ends = [each for each in history.json() if each["detail"].endswith(f"({label})")]
                 return next((int(each["version"]) for each in ends if each["version"]), None)
             time.sleep(0.5)

@@ -187,6 +187,8 @@ def run_local(options: Options) -> None:
         clients.publish_in_calm()
         if options.online:
             cluster.ask("keep-versions", "--model", options.model, "--every=5s", "--for=20s").json()
+        if options.erasures:
+            clients.new_publisher("eraser").erase_little()
         if options.split:
             clients.split_the_plan()
         if options.whole_lanes:

@@ -156,6 +156,30 @@ def test_successors_have_it_whenever_they_began(cluster: Cluster) -> None:
     cluster.assert_serves(stranger, {"user": rows}, "--model", "other")
 
 
+def test_it_reaches_a_successor_past_a_dropped_one(cluster: Cluster) -> None:
+    rows = users()
+    for model in ("ctr-1", "ctr-2", "ctr-3"):
+        cluster.publish({"user": rows}, "--model", model)
+    cluster.ask("drop-model", "--force", "ctr-2").json()
+    (third,) = erase(cluster, "--model", "ctr-1")["successors"]
+    assert_lacks(cluster, third["version"], rows, "--model", "ctr-3")
+
+
+def test_a_lift_spares_a_successors_own_erasures_and_a_drop_does_not_lose_them_unasked(
+    cluster: Cluster,
+) -> None:
+    rows = users()
+    for model in ("ctr-1", "ctr-2"):
+        cluster.publish({"user": rows}, "--model", model)
+    erase(cluster, "--model", "ctr-1", ids=[1, 2])
+    erase(cluster, "--model", "ctr-2")
+    cluster.ask("erase", "--model", "ctr-1", "--lift", "user=1,3").json()
+    cluster.ask("erase", "--model", "ctr-1", "--lift", "user=all").json()
+    assert_lacks(cluster, cluster.publish({"user": rows}, "--model", "ctr-2"), rows, "--model", "ctr-2")
+    assert_refused(cluster.ask("drop-model", "ctr-2"), "conflict", "4 erased IDs")
+    assert "erase them again" in cluster.ask("drop-model", "--force", "ctr-2").err
+
+
 def test_it_travels_with_an_export_even_of_an_older_version(cluster: Cluster, tmp_path: Path) -> None:
     rows, out = users(), tmp_path / "out"
     old = cluster.publish({"user": rows})
@@ -218,7 +242,8 @@ def test_a_lost_list_stops_publishes_until_it_is_lifted(cluster: Cluster) -> Non
     assert eventually(lambda: "list of erased IDs" in cluster.ask("status").out)
     assert_refused(cluster.ask("publish", cluster.folder({"user": rows})), "unavailable", "--lift")
     assert_lacks(cluster, erased, rows)
-    cluster.ask("erase", "--lift", "user=all").json()
+    assert_refused(cluster.ask("erase", "user=1"), "not_found", "--lift")
+    assert cluster.ask("erase", "--lift", "user=all").json()["version"] is None
     erase(cluster)
     assert_lacks(cluster, cluster.publish({"user": rows}), rows)
 

@@ -9,7 +9,9 @@ ROWS = 600
 
 
 def send_delta(cluster: Cluster, rows: Table, deleted: list[int]) -> int:
-    return int(cluster.ask("publish", "--delta", cluster.folder({"t": rows}, {"t": deleted})).json()["version"])
+    return int(
+        cluster.ask("publish", "--delta", cluster.folder({"t": rows}, {"t": deleted})).json()["version"]
+    )
 
 
 def write(cluster: Cluster, rows: Table, *options: object) -> None:
@@ -56,7 +58,9 @@ def test_what_cannot_be_replayed_is_refused(cluster: Cluster) -> None:
     send_delta(cluster, new_rows([1]), [])
     assert_refused(cluster.ask("publish", "--replay-since", 99, rows), "not_found", "not retained")
     for option in ("--delta", "--diff"):
-        assert_refused(cluster.ask("publish", "--replay-since", since, option, rows), "invalid_argument", "whole")
+        assert_refused(
+            cluster.ask("publish", "--replay-since", since, option, rows), "invalid_argument", "whole"
+        )
     replaced = sheaf.publish(cluster.path, {"t": np.ones((ROWS, 4), np.float32)}, replay_since=since)
     reply = cluster.ask("publish", "--replay-since", since, rows)
     assert_refused(reply, "conflict", f"version {replaced} replaced it")

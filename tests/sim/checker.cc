@@ -80,7 +80,8 @@ void Checker::OnCatalog(const std::string& node, const Catalog& catalog) {
   for (const VersionRecord& record : catalog.versions) {
     const auto known = versions_.find(record.manifest.number);
     if (known == versions_.end()) {
-      NoteErasuresWithoutVersions(catalog, record.manifest.number);
+      has_one_history_ ? NoteErasuresWithoutVersions(catalog, record.manifest.number)
+                       : ApplyLiftsWithoutVersions(catalog, record.manifest.number);
       OnPublished(record, QuorumOf(catalog));
     } else if (!IsSameButForLanes(known->second.manifest, record.manifest)) {
       simulator_.Fail("number ", known->first, " names both ", known->second.manifest.label, " and ",
@@ -106,14 +107,22 @@ void Checker::NoteErasuresWithoutVersions(const Catalog& catalog, uint64_t below
   }
 }
 
+// With several histories there is one model, whose list is that of the version before in this catalog.
+void Checker::ApplyLiftsWithoutVersions(const Catalog& catalog, uint64_t below) {
+  const auto current = versions_.find(current_[kDefaultModel]);
+  Erased& erased = erased_[kDefaultModel] = current != versions_.end() ? current->second.erased : Erased();
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.held && outcome.number != 0 && outcome.number >= current_[kDefaultModel] &&
+        outcome.number < below)
+      Apply(*intents_.at(outcome.label).request.erasures, erased);
+  }
+}
+
 void Checker::LeaveOutErased(const Intent& intent, const Manifest& manifest, Version& version) {
   const BeginDraft& request = intent.request;
   const auto [own, is_first] = erased_.try_emplace(manifest.model_serial);
   Erased& erased = own->second;
-  if (!has_one_history_) {
-    const auto current = versions_.find(current_[manifest.model_serial]);
-    erased = current != versions_.end() ? current->second.erased : Erased();
-  } else if (is_first && !request.like.empty()) {
+  if (has_one_history_ && is_first && !request.like.empty()) {
     erased = erased_[serials_.at(request.like)];
     if (!erased.empty()) simulator_.Count("erasures inherited");
   }

@@ -108,6 +108,7 @@ class Checker {
   Version Predict(const Intent& intent, const Manifest& manifest);
   void LeaveOutErased(const Intent& intent, const Manifest& manifest, Version& version);
   void NoteErasuresWithoutVersions(const Catalog& catalog, uint64_t below);
+  void ApplyLiftsWithoutVersions(const Catalog& catalog, uint64_t below);
   bool MayBeDropped(const std::string& model, uint64_t number) const;
   bool MayBeRemoved(const Version& version) const;
   void CheckRetention(const Catalog& catalog);

@@ -170,6 +170,14 @@ void Publisher::Rebalance(uint32_t lanes) {
   Take(std::move(intent));
 }
 
+void Publisher::LiftAll() {
+  Intent intent = BlankIntent();
+  intent.request.parts = 0;
+  ErasureEdit& edit = intent.request.erasures.emplace(ErasureEdit{.mode = ErasureMode::kLift});
+  for (const char* table : kTables) edit.ids[table] = {};
+  Take(std::move(intent));
+}
+
 Intent Publisher::BlankIntent() { return {.request = {.key = Cat(name_, '-', ++intents_made_)}}; }
 
 Intent Publisher::Replacement(const std::string& table) {

@@ -40,6 +40,7 @@ class Publisher {
   void RepeatRows();            // that it last published, with other metadata
   void RollBack(uint64_t number);
   void Rebalance(uint32_t lanes);
+  void LiftAll();
 
   bool idle() const { return !intent_; }
   // How the last intent ended.

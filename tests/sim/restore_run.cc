@@ -101,11 +101,27 @@ class RestoreRun {
     return std::ranges::all_of(publishers_, &Publisher::idle) ? "" : "a publisher has had no outcome";
   }
 
+  // Disks that are all older than the catalog have lost its erased IDs, as they have its versions.
+  bool HasLostErasedIds() {
+    for (const uint64_t page : ErasedPagesOf(world_.checker.newest())) {
+      const auto has_it = [&](const auto& node) {
+        return node->disk().Open(Cat(kErasedFilePrefix, page)).ok();
+      };
+      if (std::ranges::none_of(world_.nodes, has_it)) return true;
+    }
+    return false;
+  }
+
   // Only whole tables will do, since disks of different moments may have lost a shard between them.
   void Rebuild() {
     world_.Await("after the restores", [&] { return FindUnfinishedWork(); });
     if (!simulator_.failure().empty()) return;
     Publisher& publisher = publishers_.front();
+    if (world_.erases && HasLostErasedIds()) {
+      simulator_.Count("lost lists lifted");
+      publisher.LiftAll();
+      world_.Await("a lift", [&] { return publisher.idle() ? "" : "it has had no outcome"; });
+    }
     publisher.RebuildOnce();
     world_.Await("a rebuild", [&] { return publisher.idle() ? "" : "it has had no outcome"; });
     if (!publisher.outcome().ok()) simulator_.Fail("a rebuild with no faults failed: ", publisher.outcome());

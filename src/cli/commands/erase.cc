@@ -45,8 +45,7 @@ Json JsonOf(const Erased& erased) {
 void PrintText(const Erased& erased, bool lift) {
   std::cout << "Model " << erased.model << ": ";
   if (erased.version == 0) {
-    std::cout << "it has no current version, and its later ones " << (lift ? "may have" : "will lack")
-              << " the IDs\n";
+    std::cout << "no version was made, and later ones " << (lift ? "may have" : "will lack") << " the IDs\n";
   } else if (lift) {
     std::cout << "versions after " << erased.version << " may have the IDs again\n";
   } else {

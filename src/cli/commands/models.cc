@@ -49,7 +49,13 @@ Status RunModels(const ModelFlags& flags) {
 
 Status RunDrop(const ModelFlags& flags) {
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  SHEAF_ASSIGN(const ClusterStatus before, control->GetStatus());
   SHEAF_TRY(control->Drop(flags.name, flags.force));
+  const auto model = std::ranges::find(before.models, flags.name, &ModelStatus::name);
+  if (model != before.models.end() && model->erased_ids > 0 &&
+      std::ranges::count(before.models, flags.name, &ModelStatus::predecessor) == 0)
+    std::cerr << Cat("warning: its ", model->erased_ids,
+                     " erased IDs are forgotten, so erase them again in any later model\n");
   if (flags.json) {
     PrintJson(Json::Object({{"model", flags.name}, {"dropped", true}}));
   } else {
