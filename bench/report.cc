@@ -256,6 +256,7 @@ Json ReportJson(const Tally& tally) {
 }
 
 Json TimelineJson(const Tally& tally) {
+  constexpr int kQuantiles = 1000;
   Json slices = Json::Array(), faults = Json::Array(), cut_overs = Json::Array();
   for (size_t i = 0; i < tally.slices.size(); ++i) {
     const Counts counts = Slice(tally, i);
@@ -280,7 +281,13 @@ Json TimelineJson(const Tally& tally) {
                                  {"cache_fetched_bytes", Round(CacheFetchedBytes(tally, cut), 0)},
                                  {"switched_s", Round(cut.version->switched_s, 3)}}));
   }
+  const Latencies latencies = AllLatencies(tally);
+  const uint64_t offered = Whole(tally).offered;
+  Json quantiles = Json::Array();
+  for (int step = 1; step <= kQuantiles; ++step)
+    quantiles.Push(Round(latencies.QuantileMs(1.0 * step / kQuantiles, offered), 3));
   return Json::Object({{"format", 1},
+                       {"quantiles_ms", quantiles},
                        {"deadline_ms", tally.deadline_ms},
                        {"report", ReportJson(tally)},
                        {"cutovers", cut_overs},

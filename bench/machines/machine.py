@@ -81,6 +81,9 @@ class Run:
         self._client = self._servers.client_file(self._zone)
         self._workload = folders.scratch / "workload"
         self._spec = json.loads((folders.workloads / step.workload / "workload.json").read_text())
+        self._versions = [version["dir"] for version in self._spec["versions"]]
+        if step.until:
+            del self._versions[self._versions.index(step.until) + 1 :]
         self._seeded = self._spec.get("recipe", {}).get("seeded", False)
         self._drafts = ["--drafts", f"{step.name}-{round(start)}"]
         self._writers = (
@@ -166,6 +169,7 @@ class Run:
                 self._workload,
                 step.deadline_ms,
                 step.ids,
+                versions=len(self._versions),
                 holds=step.holds,
                 lanes=step.lanes * self._seeded,
                 whole_lanes=step.whole_lanes,
@@ -185,15 +189,26 @@ class Run:
             for lap in range(begin, end, round(spec["duration_s"])):
                 if lap + fault["at_s"] < end:
                     yield functools.partial(self._apply, lap + fault["at_s"], fault, target)
+        if self._me in step.lost:
+            yield self._get_lost
+
+    def _get_lost(self) -> None:
+        for begin, _ in self._step.spans():
+            self._sleep_until(begin + self._step.lost_at_s)
+            self._servers.lose_all(self._step.lost_for_s)
+            self._log_fault(begin + self._step.lost_at_s, "lose", self._me)
+
+    def _log_fault(self, at_s: float, action: str, target: str) -> None:
+        with (self._out / "faults.log").open("a") as log:
+            print(at_s, action, target, file=log)
 
     def _apply(self, at_s: float, fault: dict[str, Any], target: Server) -> None:
         self._sleep_until(at_s)
         self._servers.apply(fault, target)
-        with (self._out / "faults.log").open("a") as log:
-            print(at_s, fault["action"], target.name, file=log)
+        self._log_fault(at_s, fault["action"], target.name)
 
     def _write(self, workload: Path, part: int) -> None:
-        step, names = self._step, [version["dir"] for version in self._spec["versions"]]
+        step, names = self._step, self._versions
         held = names.index(step.holds) + 1
         versions = names[:held] * (step.load_s > 0 and not step.rebalance) + names[held:] * step.full_run
         if versions:
@@ -326,8 +341,9 @@ def main() -> None:
     servers = Servers(deployment, me, folders)
     if arguments.command == "up":
         servers.start_all()
+        client = servers.client_file(None)
         if me == deployment.publisher:
-            await_formation(deployment, folders, servers.client_file(None))
+            await_formation(deployment, folders, client)
     elif arguments.command == "down":
         servers.stop_all()
     else:

@@ -8,6 +8,7 @@ whole machines. Busy and stolen are the mean and the most among a role's machine
 
 import functools
 import json
+import math
 import statistics
 import subprocess
 import sys
@@ -25,8 +26,10 @@ KEYS = "passed offered wrong on_time_share p50_ms p99_ms fates fanout_mean calls
 BALANCE_KEYS = "busiest_shard_ratio largest_shard_ratio cache_hit_share"
 FULL_RUN_KEYS = "worst_cutover_on_time_share publish_s visible_s failures"
 PLAN_KEYS = ("lanes", "wide_shards")
+QUIETEST_KEYS = ("on_time_share", "within_12_ms", "p50_ms", "p99_ms")
 PERIOD_TENTHS = 20  # of a second. Time is folded over this, to show stalls that recur.
 WORST_MACHINES = 12
+BRIEF_MS = 12  # The share of answers within it is given at any deadline.
 
 
 @dataclass
@@ -58,6 +61,8 @@ def merge_sheaf(programs: Path, parts: list[Path], step: Step) -> Outcome:
     keys = f"{KEYS} {BALANCE_KEYS} {FULL_RUN_KEYS if step.full_run else ''}".split()
     misses = [round(span["offered"] * (span["late_share"] or 0)) for span in timeline["slices"]]
     figures = {key: result[key] for key in keys} | {key: result["setup"].get(key) for key in PLAN_KEYS}
+    quantiles = timeline["quantiles_ms"]
+    figures["within_12_ms"] = sum(ms is not None and ms <= BRIEF_MS for ms in quantiles) / len(quantiles)
     return Outcome(figures, misses, result.get("breakdown"))
 
 
@@ -99,6 +104,15 @@ def print_outcome(
         print("    misses, by second:", *(sum(misses[at : at + 10]) for at in range(0, len(misses), 10)))
         print("    by tenth of every 2 s:", *(sum(misses[at::PERIOD_TENTHS]) for at in range(PERIOD_TENTHS)))
     return whole
+
+
+def print_quietest(merge: Callable[[list[Path]], Outcome], rankers: list[Path], probe: int) -> None:
+    """The third of the rankers' machines whose hosts withheld least."""
+    ranked = sorted(rankers, key=lambda folder: read(folder / "meters.json")[probe]["stolen_s"])
+    parts = [folder / f"part.{probe}" for folder in ranked[: math.ceil(len(ranked) / 3)]]
+    if parts := list(filter(Path.exists, parts)):
+        figures = merge(parts).figures
+        print("    the quietest third:", *(f"{key}={rounded(figures.get(key))}" for key in QUIETEST_KEYS))
 
 
 def describe_load(role: str, machines: list[dict[str, Any]], rate: float) -> str:
@@ -149,7 +163,9 @@ def report(programs: Path, machines: list[Path]) -> None:
         if step.sheaf:
             parts = ([folder / f"part.{probe}" for folder in some] for some in (rankers, publishers))
             merge = functools.partial(merge_sheaf, programs, step=step)
-            if breakdown := print_outcome(f"{rate}/s from={start + begin:.0f}", merge, *parts).breakdown:
+            breakdown = print_outcome(f"{rate}/s from={start + begin:.0f}", merge, *parts).breakdown
+            print_quietest(merge, rankers, probe)
+            if breakdown:
                 hosts = {
                     folder.parent.name: spans[probe] for folder, spans in zip(machines, meters, strict=True)
                 }

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,20 @@ class Folders:
     workloads: Path
     scratch: Path
     out: Path
+
+
+@contextlib.contextmanager
+def dropping(name: str, sent: str, heard: str) -> Iterator[None]:
+    """Meanwhile the packets that match these nft expressions vanish."""
+    rules = f"""table inet {name} {{
+        chain sent {{ type filter hook output priority 0; {sent} drop; }}
+        chain heard {{ type filter hook input priority 0; {heard} drop; }}
+    }}"""
+    subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["nft", f"delete table inet {name}"], check=True)
 
 
 class Servers:
@@ -63,21 +78,23 @@ class Servers:
                 time.sleep(fault["for_ms"] / 1000)
                 self._signal(server, signal.SIGCONT)
             case "isolate":
-                self._isolate(server, fault["for_ms"] / 1000)
+                sent = f"meta skgid {FIRST_GROUP + server.port}"
+                with dropping("isolate", sent=sent, heard=f"th dport {server.port}"):
+                    time.sleep(fault["for_ms"] / 1000)
             case _:
                 raise ValueError(f"cannot apply {fault}")
 
+    def lose_all(self, for_s: float) -> None:
+        """To callers it is as if the machine lost its power: no connection is closed, and no dial refused."""
+        ports = ", ".join(map(str, {ETCD_PEER_PORT, *(server.port for server in self.mine)}))
+        with dropping("lost", sent=f"th sport {{ {ports} }}", heard=f"th dport {{ {ports} }}"):
+            for server in self.mine:
+                self._signal(server, signal.SIGKILL)
+            time.sleep(for_s)
+        self.start_all()
+
     def client_file(self, zone: int | None) -> Path:
         return self._configure("client", "admin", {} if zone is None else {"zone": f"zone{zone}"})
-
-    def _isolate(self, server: Server, for_s: float) -> None:
-        rules = f"""table inet isolate {{
-            chain sent {{ type filter hook output priority 0; meta skgid {FIRST_GROUP + server.port} drop; }}
-            chain heard {{ type filter hook input priority 0; th dport {server.port} drop; }}
-        }}"""
-        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
-        time.sleep(for_s)
-        subprocess.run(["nft", "delete table inet isolate"], check=True)
 
     def _file(self, server: Server, kind: str) -> Path:
         return self._folders.scratch / f"{server.name}.{kind}"

@@ -17,6 +17,10 @@ class Step:
     full_run: bool = False  # at the first rate, instead of probes
     run_s: int = 60  # A full run's versions are spread over this time. Its faults repeat every minute.
     faults: bool = True
+    # The servers on these machines die without a word, so long into each measurement. They return on their disks.
+    lost: list[str] = field(default_factory=list)
+    lost_at_s: float = 15
+    lost_for_s: float = 15
     extra_s: int = 0  # at the end, for late versions and for the check
     deadline_ms: float = 12
     workload: str = "kestrel"
@@ -25,6 +29,7 @@ class Step:
     # current one, so a step needs this after a full run or a change of workload.
     load_s: int = 0
     holds: str = "v1"  # Or else name the workload's version that an earlier step left current.
+    until: str = ""  # if set, a full run publishes no version after this one
     lanes: int = 0  # for that publish; 0 for the planner's choice
     whole_lanes: bool = False  # each of them holds every table
     rebalance: bool = False  # instead of that publish
