@@ -109,6 +109,27 @@ Failing runs were stopped early.
 
 All four failures came by the end of the first delta's cut-over.
 
+## On separate machines
+
+**They gain nothing there either.** One [whole lane](whole-lanes-on-separate-machines.md) of 5 x 3 served 162 rankers on 18 machines, at `13e7dd59`, with TLS and a deadline of 100 ms. The transports took turns, in probes of 5 s
+with the pauses. Each cell has three turns. No answer was wrong. CPU is that of the rankers' and nodes' whole machines, with their tunnels.
+
+| Requests/s | Packets lost | | CPU a request, ms | p50, ms | % within 12 ms | % within 100 ms |
+|---|---|---|---|---|---|---|
+| 1,700 | | TCP | 7.4, 6.8, 6.7 | 4.1, 3.9, 3.6 | 91, 94, 94 | 100, 100, 100 |
+| | | Datagrams | 6.5, 6.8, 7.4 | 3.6, 4.1, 4.7 | 94, 94, 89 | 100, 100, 100 |
+| 8,300 | | TCP | 4.0, 4.0, 3.9 | 5.1, 4.9, 4.4 | 89, 93, 86 | 99.8, 100, 100 |
+| | | Datagrams | 4.1, 4.0, 4.1 | 4.2, 4.6, 5.4 | 93, 93, 90 | 100, 100, 100 |
+| 14,000 | | TCP | 3.4, 3.4, 3.4 | 6.2, 6.7, 5.6 | 84, 81, 80 | 98.7, 100, 100 |
+| | | Datagrams | 3.6, 3.5, 3.5 | 6.7, 5.9, 6.6 | 88, 88, 82 | 100, 100, 99.7 |
+| 1,700 | 1% | TCP | 7.3, 7.1, 7.3 | 4.2, 4.1, 4.2 | 86, 85, 83 | 100, 100, 100 |
+| | | Datagrams | 7.5, 7.5, 7.7 | 4.7, 4.2, 4.9 | 83, 86, 75 | 99.98, 99.99, 100 |
+| 8,300 | 1% | TCP | 4.2, 4.1, 4.1 | 5.2, 5.1, 5.2 | 84, 86, 81 | 99.9, 99.98, 99.5 |
+| | | Datagrams | 4.5, 4.4, 4.2 | 6.9, 5.3, 6.2 | 75, 87, 68 | 98.2, 100, 99.9 |
+
+Without loss, datagrams had about 3 points more within 12 ms at the higher rates, which is within what hosts change from turn to turn. The MTU was 60,000, and a request took 12 packets by TCP and 27 by datagrams.
+A hedge repairs a lost packet on either transport. An MTU of 1,500 was not tried: these tunnels then carry only a few hundred Mbit/s, which would have measured them.
+
 ## What stands in the way
 
 The profile is flat. At 10,000/s on the Zen 5, in us a request:
@@ -155,7 +176,7 @@ Only streams that are already open could avoid it, and not needing those is the 
 
 ## Not measured
 
-Separate machines, real network cards, a full link, full runs of any shape but 60 x 3, the steady cost after falling back, and fleets, where needing no connections may count for more than CPU does.
+Real network cards, a full link, full runs of any shape but 60 x 3, the steady cost after falling back, and fleets, where needing no connections may count for more than CPU does.
 
 An aside, for either transport: with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=4194304`, one of two clusters that ran side by side cost 23 to 82 us less of about 1,650, in four probes.
 It took 1.2 to 2.8 GB more memory. The two were not swapped.
