@@ -17,7 +17,7 @@ class Step:
     full_run: bool = False  # at the first rate, instead of probes
     run_s: int = 60  # A full run's versions are spread over this time. Its faults repeat every minute.
     faults: bool = True
-    # The servers on these machines die without a word, so long into each measurement. They return on their disks.
+    # The servers on these machines die silently, so long into each measurement, and return on their disks.
     lost: list[str] = field(default_factory=list)
     lost_at_s: float = 15
     lost_for_s: float = 15
