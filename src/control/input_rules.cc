@@ -7,10 +7,12 @@
 #include <utility>
 #include <vector>
 
+#include "control/candidate.h"
 #include "control/input_records.h"
 #include "control/renamings.h"
 #include "control/reruns.h"
 #include "control/retry_keys.h"
+#include "control/writers.h"
 #include "protocol/catalog_changes.h"
 
 namespace sheaf {
@@ -146,6 +148,11 @@ Status JoinDraft(const Term& term, const BeginDraft& request, DraftRecord& draft
   draft.retire_early &= request.retire_early;
   if (draft.min_copies != 3 && request.min_copies != 2) draft.min_copies = request.min_copies;
   draft.overtakes_deltas &= !request.diff;
+  // A rerun may follow the job's next step, as after an abort. Several parts' writers may each have to begin.
+  if (request.attempt != draft.attempt && draft.part_count == 1 && IsFreeDelta(term.catalog, draft)) {
+    draft.overtakes_deltas =
+        WriterOf(term.caller, request) == draft.writer && IsWritersLatest(term.catalog, draft);
+  }
   draft.terms.allow_numbering &= request.allow_numbering;
   draft.terms.declared_rows.merge(TermsOf(request).declared_rows);
   RecordFiles(term, request, draft);

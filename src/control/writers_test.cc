@@ -1,5 +1,7 @@
 #include "control/writers.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "control/test_cluster.h"
 
 namespace sheaf {
@@ -75,6 +77,37 @@ TEST_F(Writers, ANamedOnesRetryPassesOthersDeltasButNotItsOwn) {
   request.writer = "ann";
   ASSERT_TRUE(Publish(Rebuild("bob")).ok());
   EXPECT_THAT(Publish(request), FailsWith(Code::kConflict, "first tried"));
+}
+
+TEST_F(Writers, SoItIsIfTheFirstTrysDraftIsStillOpen) {
+  for (const auto& [writer, next, passes] :
+       {std::tuple("ann", "bob", true), {"ann", "ann", false}, {"?host", "bob", false}}) {
+    BeginDraft request = Delta(writer);
+    request.attempt = Uid::New();
+    ASSERT_TRUE(Call<DraftStatus>(kBeginDraft, request).ok());
+    ASSERT_TRUE(Publish(Delta(next)).ok());
+    request.attempt = Uid::New();
+    EXPECT_EQ(Publish(request).status().code(), passes ? Code::kOk : Code::kConflict) << writer << next;
+  }
+}
+
+TEST_F(Writers, ACallThatIsOnlyRepeatedIsNoRetry) {
+  BeginDraft request = Delta("?host");
+  request.attempt = Uid::New();
+  ASSERT_TRUE(Call<DraftStatus>(kBeginDraft, request).ok());
+  ASSERT_TRUE(Publish(Delta("bob")).ok());
+  EXPECT_TRUE(Publish(request).ok());
+}
+
+// It looks like a rank that is slow to begin.
+TEST_F(Writers, KnownGapNorDoesARerunOfSeveralPartsPassItsJobsNextStep) {
+  BeginDraft request = Delta("ann");
+  request.parts = 2;
+  ASSERT_TRUE(Call<DraftStatus>(kBeginDraft, request).ok());
+  ASSERT_TRUE(Publish(Delta("ann")).ok());
+  request.attempt = Uid::New();
+  const bool passes = Publish(request).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes), "passes");
 }
 
 TEST_F(Writers, ARebalanceGetsInBetweenDeltasThatComeWithoutAGap) {
