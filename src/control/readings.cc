@@ -6,6 +6,19 @@
 #include "control/term.h"
 
 namespace sheaf {
+namespace {
+
+// A dead mirror's versions stay for kReadingLasts, and so do an earlier leader's. A live one that could keep
+// none meanwhile would lose each target before it had copied it.
+constexpr size_t kMostWithMirrors = 3 * Readings::kMostVersions;
+
+size_t CountOthersRead(const Catalog& catalog, const VersionRecord& version) {
+  return std::ranges::count_if(catalog.versions, [&](const VersionRecord& other) {
+    return other.is_read && &other != &version && other.manifest.model == version.manifest.model;
+  });
+}
+
+}  // namespace
 
 // An earlier leader's jobs get time to speak again.
 Readings::Jobs& Readings::JobsOf(const Term& term, const VersionRecord& version) {
@@ -22,10 +35,8 @@ Status Readings::Note(Term& term, const NoteReading& request, const ModelScope& 
     jobs.erase(request.job);
     return {};
   }
-  const size_t others = std::ranges::count_if(term.catalog.versions, [&](const VersionRecord& other) {
-    return other.is_read && &other != version && other.manifest.model == version->manifest.model;
-  });
-  if (others >= kMostVersions || (jobs.size() >= kMostJobs && !jobs.contains(request.job))) {
+  if (CountOthersRead(term.catalog, *version) >= kMostVersions ||
+      (jobs.size() >= kMostJobs && !jobs.contains(request.job))) {
     return Error(Code::kOverloaded, "at most ", kMostVersions, " versions of a model are kept for readers, ",
                  "and each for ", kMostJobs, " of them");
   }
@@ -37,7 +48,13 @@ Status Readings::Note(Term& term, const NoteReading& request, const ModelScope& 
 void Readings::KeepOnly(Term& term, const Uid& job, const std::string& model,
                         const std::set<uint64_t>& numbers) {
   for (auto& [number, jobs] : jobs_) jobs.erase(job);
-  for (const uint64_t number : numbers) std::ignore = Note(term, {.number = number, .job = job}, {{model}});
+  for (VersionRecord& version : term.catalog.versions) {
+    if (version.manifest.model != model || !numbers.contains(version.manifest.number)) continue;
+    Jobs& jobs = JobsOf(term, version);
+    if (CountOthersRead(term.catalog, version) >= kMostWithMirrors || jobs.size() >= kMostJobs) continue;
+    jobs[job] = term.now() + kReadingLasts;
+    version.is_read = true;
+  }
   Expire(term);
 }
 

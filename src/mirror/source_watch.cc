@@ -34,6 +34,9 @@ void SourceWatch::Follow(bool follows) {
     WatchModel request{.job = job_, .keeps = keeps_};
     if (!std::exchange(hurries_, false) && follows && latest_)
       request.known = latest_->version->manifest.identity;
+    // An idle mirror is about to take it, and may be done before the next call.
+    if (latest_ && keeps_.size() < 2) request.keeps.insert(latest_->version->manifest.number);
+    const std::set<uint64_t> kept = keeps_;
     const Time asked_at = Now();
     lock.unlock();
     Result<WatchedModel> answer = control_->Watch(request);
@@ -53,7 +56,7 @@ void SourceWatch::Follow(bool follows) {
     if (!failure_.ok()) {
       changed_.wait_for(lock, kRetryPause, [this] { return stops_; });
     } else if (!follows) {
-      changed_.wait_for(lock, kControlHold, [&] { return stops_ || hurries_ || keeps_ != request.keeps; });
+      changed_.wait_for(lock, kControlHold, [&] { return stops_ || hurries_ || keeps_ != kept; });
     }
   }
 }
