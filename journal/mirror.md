@@ -40,8 +40,10 @@ So a mirror that wakes from a pause, or has a bug in its scans, can waste work a
 Later versions inherit the source with a mark that they have changed it. That gave failing back for nothing: if the source's version follows on from the very version that the copy has, no change is lost, and no flag is needed.
 Two mirrors that face each other make no versions.
 
-A publish to a copy is allowed, since that is how one fails over. I considered refusing a first delta there without a base, as after a rollback, because the copy may lack the last few.
-It is refused only for a writer that has published to that cluster before. The manual says to resume from the copy's metadata.
+A publish to a copy is allowed, since that is how one fails over.
+
+**A wrong choice.** I first let a delta with no base onto a copy, to make failing over easy. A model tester then retried an earlier delta there, with its key, as a scheduler would after an outage. It undid a later one, since keys stay in their cluster.
+Carrying the tables' save times would stop sealed files only, and not a delta that follows one which the copy never got. So each copied table's next delta must name a base, as after a restore. Once one has, an older retry passes again.
 
 ## Erasures
 
@@ -55,6 +57,7 @@ It also keeps the mirror's base and target from retiring.
 
 **A fault that the outside record showed.** Each mirror first kept four versions: its base, its target, and the two newest that it had heard of. A model keeps eight for readers, and a new leader honours the last one's for 30 s.
 After a restart of the source, two mirrors lost their bases in a cut of 3 s, and compared checksums. No answer was wrong. Each now keeps two, which the grace of a replaced version allows.
+A run of 60 faults still lost targets, so mirrors may now keep 24 in all.
 
 ## Sharing a large version
 

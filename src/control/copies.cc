@@ -5,15 +5,28 @@
 #include "protocol/mirror_messages.h"
 
 namespace sheaf {
+namespace {
 
-Status CheckCopyRules(const Catalog& catalog, const BeginDraft& request) {
-  if (!request.copy) {
-    const VersionRecord* current = catalog.Current(request.model);
-    const VersionSource* source = current != nullptr ? current->manifest.copied_from() : nullptr;
-    if (source == nullptr || !request.erasures || !request.tables.empty()) return {};
+Status CheckOwnChange(const VersionRecord* current, const BeginDraft& request) {
+  const VersionSource* source = current != nullptr ? current->manifest.copied_from() : nullptr;
+  if (source == nullptr) return {};
+  if (request.erasures && request.tables.empty()) {
     return Error(Code::kInvalidArgument, "model ", request.model, " is a copy: erase on the source, ",
                  source->cluster, ", and the mirror follows. After a fail-over, publish here first");
   }
+  if (request.base || std::ranges::count(request.tables, ChangeKind::kPatch, &TableChange::change) == 0)
+    return {};
+  return Error(
+      Code::kConflict, "model ", request.model, " is a copy of ", source->cluster, ':', source->number,
+      ", which may lack earlier deltas or have this one already, and retry keys stay in their cluster: "
+      "if the delta is for the served rows, pass --base ",
+      current->manifest.number);
+}
+
+}  // namespace
+
+Status CheckCopyRules(const Catalog& catalog, const BeginDraft& request) {
+  if (!request.copy) return CheckOwnChange(catalog.Current(request.model), request);
   if (request.kind != DraftKind::kPublish || !request.base || request.hold || request.diff)
     return Error(Code::kInvalidArgument, "a mirror's draft is a plain publish with a base");
   if (request.copy->source.cluster.size() > kMaxLabelBytes)
@@ -48,8 +61,8 @@ Status CheckEqualsSource(const DraftRecord& draft, const VersionRecord& candidat
                draft.copy->source.cluster, ':', draft.copy->source.number);
 }
 
-void GuardCopiedTable(const TableRecord& before, TableRecord& table) {
-  table.overtook = before.overtook || before.rolled_back;
+void GuardCopiedTable(TableRecord& table) {
+  table.overtook = true;
   table.withdrawn_in = table.changed_in;
 }
 

@@ -18,7 +18,7 @@ Status ComposeSource(const Catalog& catalog, const DraftRecord& draft, Manifest&
 // For a candidate that has its digests.
 Status CheckEqualsSource(const DraftRecord& draft, const VersionRecord& candidate);
 
-// A mirror withdraws what this cluster's own writers have published, and lifts no earlier guard against them.
-void GuardCopiedTable(const TableRecord& before, TableRecord& table);
+// No writer knows which of its deltas a copied table has, so the next must name a base, as after a restore.
+void GuardCopiedTable(TableRecord& table);
 
 }  // namespace sheaf

@@ -1,5 +1,6 @@
 import os
 import re
+import subprocess
 import urllib.request
 from html.parser import HTMLParser
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 import numpy as np
 
 import sheaf
-from tests.interfaces.support import DEADLINE_MS, ROOT, Cluster, run, wait_until
+from tests.interfaces.support import DEADLINE_MS, ROOT, SHEAF, Cluster, run, wait_until
 from tests.scenarios.support import readiness_at
 
 ALERTS = ROOT / "deploy" / "prometheus"
@@ -26,6 +27,20 @@ def http_addresses(cluster: Cluster) -> dict[str, str]:
         for process in cluster.processes()
         if process["role"] != "etcd"
     }
+
+
+def metrics_of_a_mirror(cluster: Cluster) -> str:
+    """It waits for its model's first version."""
+    ends = ("--cluster", str(cluster.folder), "--to", str(cluster.folder), "--model", "unpublished")
+    command = [str(SHEAF), "mirror", *ends, "--follow", "--http", "127.0.0.1:0"]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as mirror:
+        try:
+            assert mirror.stderr
+            metrics = get(re.findall(r"//([^/]+)/", mirror.stderr.readline())[0], "/metrics")
+        finally:
+            mirror.kill()
+    run("promtool", "check", "metrics", input=metrics)
+    return metrics
 
 
 def test_the_alert_rules_fire_when_they_should() -> None:
@@ -49,6 +64,7 @@ def test_every_role_is_ready_and_exports_what_the_alerts_and_the_manual_name(
         metrics = get(address, "/metrics")
         run("promtool", "check", "metrics", input=metrics)
         exported |= set(re.findall(r"\bsheaf_\w+", metrics))
+    exported |= set(re.findall(r"\bsheaf_\w+", metrics_of_a_mirror(cluster)))
     for source in (ALERTS / "alerts.yml", ROOT / "docs/operate/monitoring.md"):
         assert set(re.findall(r"\bsheaf_\w+", source.read_text())) - exported == set()
 

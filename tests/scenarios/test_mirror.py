@@ -218,7 +218,7 @@ def test_failing_over_and_back_needs_no_overwrite_if_nothing_is_lost(regions: Re
     before = current(east)["version"]
     assert back.mirror().json()["version"] == before  # two mirrors that face each other make no versions
 
-    west.publish({"user": new_rows([1], WIDE)}, "--delta")
+    west.publish({"user": new_rows([1], WIDE)}, "--delta", "--base", current(west)["version"])
     assert back.moves() == (1, 0)
     east.publish({"user": new_rows([2], WIDE)}, "--delta", "--base", current(east)["version"])
     assert regions.moves() == (1, 0)
@@ -227,6 +227,18 @@ def test_failing_over_and_back_needs_no_overwrite_if_nothing_is_lost(regions: Re
         cluster.publish({"user": new_rows([3], WIDE)}, "--delta", "--base", current(cluster)["version"])
     assert_refused(regions.mirror(), "conflict", "--overwrite")
     assert_refused(back.mirror(), "conflict", "--overwrite")
+
+
+def test_a_delta_that_is_retried_on_the_copy_undoes_no_later_one(regions: Regions) -> None:
+    source, copy = regions.source, regions.copy
+    source.publish({"user": new_rows(range(10)), "geo": new_rows(range(10))})
+    retried = ("--delta", "--key", "g1", source.folder({"user": new_rows([1])}))
+    source.ask("publish", *retried).json()
+    source.publish({"user": new_rows([1])}, "--delta")
+    base = regions.mirror().json()["version"]
+    assert_refused(copy.ask("publish", *retried), "conflict", "is a copy", f"--base {base}")
+    copy.publish({"geo": new_rows([1])}, "--delta", "--base", base)
+    assert_refused(copy.ask("publish", *retried), "conflict", "--base")
 
 
 def test_erasures_are_made_at_the_source_and_outlast_a_fail_over(regions: Regions) -> None:
@@ -299,7 +311,7 @@ def test_a_floor_in_the_sources_terms_refuses_older_content(regions: Regions) ->
         assert read(far) == row[1]
 
         # It holds after the copy has taken over.
-        own = copy.publish({"user": new_rows([1])}, "--delta")
+        own = copy.publish({"user": new_rows([1])})
         assert lookup(copy, f"{name}:{second}").json()["version"] == own
         assert far.describe().version == own
         assert far.source_floor == f"{name_of(copy)}:{own}"

@@ -35,9 +35,7 @@ def test_deltas_go_on_while_it_is_written(unstarted: Cluster) -> None:
     cluster = unstarted
     cluster.up("--shards", 1, "--spares", 3, "--routers", 1, "--router-threads", 1)
     cluster.publish({"user": new_rows(range(100))})
-    cluster.ask(
-        "draft begin", "--key", "grow", "--parts", 1, "--shards", 2, "user=4,float32"
-    ).json()
+    cluster.ask("draft begin", "--key", "grow", "--parts", 1, "--shards", 2, "user=4,float32").json()
     delta = {"user": ([1], np.ones((1, 4), np.float32))}
     sheaf.publish(cluster.path, delta, delta=True, patience_ms=20_000)
 
