@@ -71,6 +71,26 @@ So a second follower doubles no rows, and a restarted one keeps the finished par
 At 70 ms and 200 MB/s, 14 MB must be in flight, and a connection's default buffer holds 4. Each process therefore carries eight parts, each on its own connections and with three chunks under way.
 A source of few shards is cut into stripes of chunks, which share one sorted list on the node. Slices by hash would each have listed the table again, and a node keeps only four lists.
 
+## Measured
+
+`bench/mirror.py --rows 6000000`, at -O1, with everything on 24 quiet cores and one disk: 2 x 3 nodes to 3 x 3, with TLS, in eight tables of 256 B a row.
+Packets are held for a round trip of 70 ms, at an MTU of 1,500 and with no loss but a full queue's. Each line is one run.
+
+A whole copy is 1,584 MB with its IDs, so a link of 200 MB/s needs 7.9 s.
+
+| Processes x streams | Seconds until 1%; half; 90%; 99% had crossed | Until the command returned | Of the link |
+|---|---|---|---|
+| 1 x 8 | 1.4; 5.6; 9.0; 10.5 | 11.3 | 70% |
+| 1 x 8 | 1.8; 5.8; 9.3; 10.2 | 10.9 | 73% |
+| 2 x 4 | 1.1; 5.4; 8.8; 9.7 | 10.4 | 76% |
+
+From 1% to 90% the link is 92 to 94% full. Before that come handshakes, the nodes' sorts and TCP's slow start, which were not timed apart. The two processes moved 852 and 732 MB, so no row crossed twice.
+
+It then followed 40 deltas of 14,000 rows, one a second, and skipped none. From the start of a publish until a ranker of the copy read it took 1.14 s typically, and 1.51 s at worst.
+TCP carried 1.03 times the changed rows' bytes, both ways, of which the IDs are 0.03. Tiny deltas, many shards and a copy with many rankers, whose grace is longer, were not measured.
+
+On eight cores at a load of about 100, a whole copy reached 10% of the link and the lag was 5 s. The source itself then took only 0.65 deltas a second.
+
 ## A floor in the source's terms
 
 | Option | Verdict |
