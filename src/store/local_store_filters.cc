@@ -13,7 +13,7 @@ constexpr const char* kWriter = "filter";
 
 // Adds those of `ids` that have a row.
 Status AddHeld(const TableView& view, std::span<const uint64_t> ids, std::vector<uint64_t>& held) {
-  const Status damaged(Code::kCorrupt, "the table is damaged in memory");
+  Status damaged(Code::kCorrupt, "the table is damaged in memory");
   if (!view.HasSoundDirectory()) return damaged;
   for (size_t i = 0; i < ids.size(); ++i) {
     view.LookAhead(ids, i);
