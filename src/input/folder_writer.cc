@@ -183,12 +183,10 @@ Status WriteTable(const fs::path& folder, const TableEntry& table, size_t number
 }
 
 Status WriteTables(const fs::path& folder, const Manifest& version, const TableOffer& offer,
-                   const ErasedIds& erased, Made& made) {
+                   const ErasedOffer& erased, Made& made) {
   Digests digests;
   if (!version.meta.empty())
     SHEAF_TRY(WriteRecord(folder, kExportMetadata, ExportMetadataText(version.meta), made, digests));
-  if (!erased.empty())
-    SHEAF_TRY(WriteRecord(folder, kExportErasures, ExportErasuresText(erased), made, digests));
   std::vector<TableEntry> written;
   bool is_delta = false;
   for (const TableEntry& table : version.tables) {
@@ -198,6 +196,8 @@ Status WriteTables(const fs::path& folder, const Manifest& version, const TableO
       return WriteTable(folder, table, written.size() - 1, content, made, digests);
     }));
   }
+  SHEAF_ASSIGN(const ErasedIds ids, erased ? erased() : ErasedIds());
+  if (!ids.empty()) SHEAF_TRY(WriteRecord(folder, kExportErasures, ExportErasuresText(ids), made, digests));
   made.push_back(folder / kSumsFile);
   SHEAF_TRY(WriteSums(folder, {.files = std::move(digests)}, Cat(kExportSumsTitle, version.number, "\n")));
   if (rmdir((folder / kMarker).c_str()) != 0) return ErrnoError(Cat("cannot write ", folder));
@@ -208,7 +208,7 @@ Status WriteTables(const fs::path& folder, const Manifest& version, const TableO
 }  // namespace
 
 Status WriteVersionFolder(const fs::path& folder, const Manifest& version, const TableOffer& offer,
-                          const ErasedIds& erased) {
+                          const ErasedOffer& erased) {
   SHEAF_TRY(MakeFolders(folder));
   std::error_code error;
   // Of two exports into one folder, only one can make the marker.

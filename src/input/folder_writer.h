@@ -25,10 +25,12 @@ struct TableContent {
 using TableSink = std::function<Status(const TableContent&)>;
 // Is called for each table of the version, and calls the sink once, or not at all to leave the table out.
 using TableOffer = std::function<Status(const TableEntry&, const TableSink&)>;
+// Is called last, so that it has the IDs that were erased meanwhile.
+using ErasedOffer = std::function<Result<ErasedIds>()>;
 
 // `folder` must be empty or absent. The files are synced, and are as export_format.h says. Until then a
 // marker keeps the folder from being published, and a failure removes what this wrote, and nothing else.
 Status WriteVersionFolder(const std::filesystem::path& folder, const Manifest& version,
-                          const TableOffer& offer, const ErasedIds& erased = {});
+                          const TableOffer& offer, const ErasedOffer& erased = {});
 
 }  // namespace sheaf

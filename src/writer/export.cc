@@ -48,7 +48,7 @@ Status CheckHasTablesOf(const Manifest& one, const Manifest& other) {
 
 Result<Exported> ExportVersion(const std::filesystem::path& folder, ScannedVersion version,
                                const PublisherOptions& user) {
-  SHEAF_ASSIGN(const ErasedIds erased, version.scanner.ReadErased());
+  const auto erased = [&] { return version.scanner.ReadErased(); };
   Scans scans({version}, user);
   SHEAF_TRY(WriteVersionFolder(
       folder, version.manifest,
@@ -67,7 +67,7 @@ Result<Exported> ExportChanges(const std::filesystem::path& folder, ScannedVersi
                                ScannedVersion version, Reader& snapshot, const PublisherOptions& user) {
   SHEAF_TRY(CheckHasTablesOf(base.manifest, version.manifest));
   SHEAF_TRY(CheckHasTablesOf(version.manifest, base.manifest));
-  SHEAF_ASSIGN(const ErasedIds erased, version.scanner.ReadErased());
+  const auto erased = [&] { return version.scanner.ReadErased(); };
   Scans scans({base, version}, user);
   Exported exported;
   const auto offer = [&](const TableEntry& table, const TableSink& write) -> Status {

@@ -141,7 +141,12 @@ Result<ErasedIds> TableScanner::ReadErased() {
   ErasureReader reader;
   for (const Time give_up = Now() + options_.patience;; std::this_thread::sleep_for(kPause)) {
     Status failure;
-    for (const NodeInfo& node : version_.holders | std::views::join) {
+    bool may_pass = false;
+    std::vector<NodeInfo> nodes;
+    std::ranges::copy(version_.holders | std::views::join, std::back_inserter(nodes));
+    std::ranges::stable_partition(nodes,
+                                  [&](const NodeInfo& node) { return !failed_nodes_.contains(node.name); });
+    for (const NodeInfo& node : nodes) {
       SHEAF_TRY(options_.poll());
       Result<ErasureListing> listing = reader.Read([&](std::optional<uint64_t> page) {
         return rpc_.CallMessage<ErasuresReply>(
@@ -149,10 +154,11 @@ Result<ErasedIds> TableScanner::ReadErased() {
             kShortestTimeout);
       });
       if (listing.ok()) return std::move(listing->ids);
-      if (listing.status().code() == Code::kPermissionDenied) return listing.status();
+      may_pass |= listing.status().code() != Code::kPermissionDenied;
       failed_nodes_.insert(node.name);
       failure = listing.status().Within(node.name);
     }
+    if (!may_pass) return failure;
     if (Now() >= give_up)
       return Error(Code::kUnavailable, "no node says which IDs are erased: ", failure.message());
     if (Status located = Locate(); !located.ok() && !WorthRetrying(located.code())) return located;

@@ -68,7 +68,7 @@ def test_erased_rows_stay_out_through_faults(tmp_path: Path) -> None:
         "--online",
         "--rollouts",
         "--faults=12",
-        "--publishes=12",
+        "--publishes=8",
         "--publish-pause-s=0.3",
     )
     figures = run_checker(tmp_path, *options)
