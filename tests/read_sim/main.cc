@@ -40,7 +40,7 @@ Status Run(const Flags& flags) {
       {"stalls", Trouble::kStalls},      {"death", Trouble::kDeath},
       {"pauses", Trouble::kPauses},      {"lost-zone", Trouble::kLostZone},
       {"dead-lane", Trouble::kDeadLane}, {"cut-lane", Trouble::kCutLane},
-      {"slow-lane", Trouble::kSlowLane}};
+      {"slow-lane", Trouble::kSlowLane}, {"chores", Trouble::kChores}};
   if (!paths.contains(flags.path) || !troubles.contains(flags.trouble))
     return Error(Code::kInvalidArgument, "no such path or trouble; see --help");
   Scenario scenario = flags.scenario;
@@ -110,8 +110,8 @@ int main(int argc, char** argv) {
       .Option("--router-lag-us", &flags.router_lag_us, "Added to all that a router sends")
       .Option("--trouble", &flags.trouble,
               "none, plain, gusty, silent-shard, surge, doubt, stalls, death, pauses, lost-zone, "
-              "dead-lane, cut-lane or slow-lane")
-      .Option("--stall-ms", &flags.stall_ms, "How long each of the stalls is")
+              "chores, dead-lane, cut-lane or slow-lane")
+      .Option("--stall-ms", &flags.stall_ms, "How long each of the stalls or chores is")
       .Option("--gusts", &flags.scenario.gusts, "Let the load come in gusts")
       .Option("--mixed-sizes", &flags.scenario.mixed_sizes, "Make half of the lookups tiny, and a few large")
       .Option("--large", &flags.scenario.large, "How many times the usual size those are")

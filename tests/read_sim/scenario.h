@@ -31,6 +31,8 @@ enum class Trouble : uint8_t {
   kDeath,
   // Only the pauses of replicas that kPlain has.
   kPauses,
+  // Twice a second, a shard machine gives half of its time to other work for `stall`, as in a publish.
+  kChores,
   // For the middle half of the run, the nodes of the first zone are cut off.
   kLostZone,
   // For the middle half of the run, the nodes of the first lane are dead; are cut off; or take `surge` times

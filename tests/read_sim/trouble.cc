@@ -112,6 +112,13 @@ void AddHiccups(Schedule& plan, World& world) {
   }
 }
 
+void AddChores(Schedule& plan, World& world) {
+  for (Duration time = 200ms; time < world.scenario.length; time += 500ms) {
+    Machine& core = world.MachineAt(plan.Below(world.scenario.shard_machines));
+    for (Duration part = 0ms; part < world.scenario.stall; part += 2ms) Occupy(plan, core, time + part, 1ms);
+  }
+}
+
 void AddJitter(Schedule& plan, World& world) {
   for (uint32_t machine = 0; machine < world.scenario.shard_machines; ++machine) {
     for (Duration time = 0ms; (time += world.simulator.Between(0ms, 100ms)) < world.scenario.length;)
@@ -129,6 +136,7 @@ void ScheduleTrouble(World& world) {
   if (trouble == Trouble::kDoubt) AddDoubt(plan, world);
   if (trouble == Trouble::kPauses) AddPauses(plan, world);
   if (trouble == Trouble::kStalls) AddStalls(plan, world);
+  if (trouble == Trouble::kChores) AddChores(plan, world);
   AddLaneTrouble(plan, world);
   if (trouble == Trouble::kDeath) {
     plan.Pause(plan.Percent(50), 0, 2 * kPause);
