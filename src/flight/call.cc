@@ -283,11 +283,13 @@ Status Call::WhyUnanswered() const {
   if (refusal_.code() == Code::kVersionUnavailable || refusal_.code() == Code::kCorrupt) {
     if (awaited_ == 0 || HaveAllRefused()) return {Code::kUnavailable, refusal_.message()};
   }
-  // One router's word that a shard is out of reach says more than the wait for the next.
+  // One router's word that a shard is out of reach says more than the wait for the next. That this reader has
+  // yet to dial it says nothing.
+  const bool is_out_of_reach = refusal_.code() == Code::kUnavailable &&
+                               (own_refusal_.empty() || refusal_.reason() != kShardIsBeingDialled);
   const bool is_told =
-      !refusal_.ok() &&
-      (awaited_ == 0 || HaveAllRefused() || IsTheCallersFault(refusal_) || IsOverLimit(refusal_) ||
-       (refusal_.code() == Code::kUnavailable && (is_routed() || flight_.gives_way())));
+      !refusal_.ok() && (awaited_ == 0 || HaveAllRefused() || IsTheCallersFault(refusal_) ||
+                         IsOverLimit(refusal_) || (is_out_of_reach && (is_routed() || flight_.gives_way())));
   if (is_told) return refusal_;
   if (awaited_ != 0 || state_ == State::kUnsent)
     return {Code::kDeadlineExceeded, "no reply before the deadline"};

@@ -144,6 +144,18 @@ TEST_F(ThreeRoutersTest, APartWaitsForOtherRoutersOnlyForHalfOfTheTime) {
   EXPECT_EQ(LackedBy(patient), 3);
 }
 
+TEST_F(FlightTest, ALookupThatOnlyWaitsForAStalledRouterTimesOutThoughItsShardsAreYetToBeDialled) {
+  for (PeerId node = 0; node < kRouter; ++node) undialled_.insert(node);
+  Begin(LookupPath::kAuto);
+  for (int lookup = 0; lookup < 3; ++lookup) {
+    const Asked& asked = Ask("wide", 2, {.deadline = 12ms});
+    Go();
+    Wait(12ms);
+    ASSERT_EQ(asked.code(), Code::kDeadlineExceeded) << asked.answer->status().message();
+    EXPECT_EQ(asked.answer->status().message().ends_with("not connected yet"), lookup > 0);
+  }
+}
+
 // A lookup of two IDs is too small to pay for direct calls.
 class HalfBlindRoutersTest : public FlightTest, public testing::WithParamInterface<bool> {
  protected:

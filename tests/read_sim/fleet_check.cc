@@ -21,6 +21,11 @@ Scenario Lane(LookupPath path = LookupPath::kDirect) {
           .call_work = 220us};
 }
 
+Scenario SharedCores() {
+  return {.rankers = 100, .routers = 2, .shard_machines = 8, .wake_work = 40us, .call_work = 30us};
+}
+constexpr double kSharedCoresPeak = 9700;
+
 struct Fleet {
   const char* name;
   // About the most that is on time in a second, at any load. It is fixed, so that a worse policy cannot lower
@@ -40,14 +45,9 @@ std::vector<Fleet> Fleets() {
   hot_shard.rankers = 70;
   hot_shard.call_work = 100us;
   hot_shard.hot_shard = 4;
-  return {{"OwnMachines", 11100, Lane()},
-          {"WithRouters", 11100, Lane(LookupPath::kAuto)},
-          {"QuieterRankers", 11500, quieter},
-          {"FullLinks", 10600, full_links},
-          {"HotShard", 6500, hot_shard},
-          {"SharedCores",
-           9700,
-           {.rankers = 100, .routers = 2, .shard_machines = 8, .wake_work = 40us, .call_work = 30us}}};
+  return {{"OwnMachines", 11100, Lane()},     {"WithRouters", 11100, Lane(LookupPath::kAuto)},
+          {"QuieterRankers", 11500, quieter}, {"FullLinks", 10600, full_links},
+          {"HotShard", 6500, hot_shard},      {"SharedCores", kSharedCoresPeak, SharedCores()}};
 }
 
 Outcome RunAt(Scenario scenario, double rate, Duration length, Trouble trouble = Trouble::kNone) {
@@ -97,6 +97,15 @@ TEST(PatientLookupsTest, NoneIsRefusedBecauseHastierOnesAreLate) {
   const Outcome outcome = RunAt(scenario, 5500, 3s, Trouble::kSurge);
   EXPECT_GT(outcome.refused, outcome.offered / 4);
   EXPECT_EQ(outcome.patient_on_time_share, 1);
+}
+
+// The queues stand for longer than a pause would explain, but lookups still get through them in time.
+TEST(ChoresTest, NearThePeakOtherWorkOnTheNodesCoresRefusesNothing) {
+  Scenario scenario = SharedCores();
+  scenario.ramp = 800ms;
+  const Outcome outcome = RunAt(scenario, 0.85 * kSharedCoresPeak, 3s, Trouble::kChores);
+  EXPECT_EQ(outcome.refused, 0);
+  EXPECT_GE(outcome.on_time_share, 0.99);
 }
 
 TEST(WeakNodeTest, ItsSiblingsTakeWhatItCannot) {
