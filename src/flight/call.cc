@@ -79,10 +79,15 @@ Call::Pick Call::Choose(Time now) {
     is_stranded_ &= standing > (asked_ == 0 ? Standing::kLacking : Standing::kLate) ||
                     (awaited_ != 0 && is_stalled(choices_[slot])) || (lacked_by_ & Bit(slot)) != 0;
   }
-  if (best.standing == Standing::kTrusted && flight_.ShouldSpreadFrom(choices_[*best.slot])) {
+  if (best.standing == Standing::kTrusted) {
     const uint32_t first = *best.slot;
-    best.slot =
-        first + contacts.DrawTrusted(choices_.usual.subspan(first), (tried | ever_refused_by_) >> first, now);
+    const std::span<const PeerId> peers = choices_.usual.subspan(first);
+    const uint64_t left_out = (tried | ever_refused_by_) >> first;
+    if (flight_.ShouldSpreadFrom(peers.front())) {
+      best.slot = first + contacts.DrawTrusted(peers, left_out, now);
+    } else if (!is_routed() && contacts[peers.front()].straggles > tuning::kStragglesForgiven) {
+      best.slot = first + contacts.FirstSteady(peers, left_out, now);
+    }
   }
   const bool next_would_fail =
       asked_ != 0 && (best.standing == Standing::kLacking || best.standing == Standing::kUnhealthy);
@@ -128,15 +133,17 @@ bool Call::CouldAnswer(PeerId peer, Time now) const {
   return now - contact.heard_at >= tuning::kLongestStep || 2 * contact.queue < flight_.deadline() - now;
 }
 
-// While a router is awaited, the nodes' replies lie unread. So the thread wakes as soon as they could matter.
+// While one reply is awaited, the others lie unread. So the thread wakes as soon as they could matter, if
+// that one is a router's, or if there would be no time for a hedge otherwise.
 Time Call::HedgeAt(Time now) const {
   const FlightContext& context = flight_.context();
   if (!context.defences) return kNever;
   Hedging::Wait wait = wait_;
   wait.half_answered_at = now;
-  if (const Time soonest = context.hedging.DueAt(wait); is_routed() && now < soonest) return soonest;
+  const Time soonest = context.hedging.DueAt(wait);
   wait.half_answered_at = flight_.half_answered_at();
-  return context.hedging.DueAt(wait);
+  const Time due = context.hedging.DueAt(wait);
+  return now < soonest && (is_routed() || due > context.hedging.LastChance(wait)) ? soonest : due;
 }
 
 void Call::Hedge(Time now) {
@@ -148,7 +155,7 @@ void Call::Hedge(Time now) {
       are_all_broken = false;
       continue;
     }
-    context.contacts.NoteLapse(peer, now);
+    context.contacts.NoteLapse(peer, now, /*straggles=*/flight_.half_answered_at() != kNever);
     const Contacts::Contact& contact = context.contacts[peer];
     const Time sent = context.contacts.AttemptOf(peer, *this).sent;
     are_all_broken &= contact.says_unhealthy() || context.contacts.Lacks(peer, now) ||

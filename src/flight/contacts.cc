@@ -78,6 +78,17 @@ size_t Contacts::DrawTrusted(std::span<const PeerId> peers, uint64_t left_out, T
   return drawn;
 }
 
+size_t Contacts::FirstSteady(std::span<const PeerId> peers, uint64_t left_out, Time now) {
+  size_t chosen = 0;
+  for (size_t i = 1; i < peers.size(); ++i) {
+    const double more = contacts_[peers[chosen]].Straggles(now) - contacts_[peers[i]].Straggles(now);
+    if (more > tuning::kStragglesForgiven && (left_out >> i & 1) == 0 &&
+        Consider(peers[i], now) == Standing::kTrusted)
+      chosen = i;
+  }
+  return chosen;
+}
+
 bool Contacts::AreJammed(std::span<const PeerId> peers, Time by, Time now) const {
   bool is_one_busy = false;
   for (const PeerId peer : peers) {
@@ -105,6 +116,7 @@ void Contacts::Send(PeerId peer, Attempt attempt, const Bytes& call, Time now) {
   attempt.sent = now;
   attempt.late_at = now + hedging_.LateAfter(contact.kind, attempt.bytes);
   contact.attempts.push_back(attempt);
+  if (contact.straggles > tuning::kLeastStraggles) contact.straggles *= 1 - (1.0 / tuning::kStraggleMemory);
   transport_.Send(peer, attempt.number, call);
 }
 
@@ -122,10 +134,14 @@ void Contacts::Abandon(PeerId peer, const Asker& asker, bool is_outrun) {
   has_concern_ = true;
 }
 
-void Contacts::NoteLapse(PeerId peer, Time now) {
+void Contacts::NoteLapse(PeerId peer, Time now, bool straggles) {
   Contact& contact = contacts_[peer];
   has_concern_ = true;
-  if (!std::exchange(contact.has_lapsed, true)) contact.probe_at = now + contact.probes.Next(random_);
+  if (std::exchange(contact.has_lapsed, true)) return;
+  contact.probe_at = now + contact.probes.Next(random_);
+  if (!straggles) return;
+  contact.straggles = contact.Straggles(now) + 1;
+  contact.straggled_at = now;
 }
 
 void Contacts::NoteLack(Contact& contact, Time now) {

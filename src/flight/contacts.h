@@ -71,7 +71,13 @@ class Contacts {
     Duration queue{};  // as it last said
     Time probe_at;
     Backoff probes;
+    double straggles = 0;  // calls that were late while their siblings were not; later calls wear them away
+    Time straggled_at;
 
+    // So does time, since one that is passed over gets no calls.
+    double Straggles(Time now) const {
+      return straggles / (1 + (Seconds(now - straggled_at) / Seconds(tuning::kStragglesHalveIn)));
+    }
     bool says_unhealthy() const { return said != Health::kServing && said != Health::kOverloaded; }
     // For how long it has owed a reply, and given none.
     Duration Silence(Time now) const {
@@ -111,6 +117,8 @@ class Contacts {
   Standing Consider(PeerId peer, Time now);
   // One of the trusted, of which the first must be one. Those with shorter queues are likelier.
   size_t DrawTrusted(std::span<const PeerId> peers, uint64_t left_out, Time now);
+  // Likewise, but a later one only if it has straggled clearly less.
+  size_t FirstSteady(std::span<const PeerId> peers, uint64_t left_out, Time now);
   // Whether each owes a reply from before `by`, and that is for a queue.
   bool AreJammed(std::span<const PeerId> peers, Time by, Time now) const;
   // Whether routers have lately been slow by their own fault, and not by their shards'.
@@ -122,8 +130,8 @@ class Contacts {
   void Send(PeerId peer, Attempt attempt, const Bytes& call, Time now);
   const Attempt& AttemptOf(PeerId peer, const Asker& asker) const;
   void Abandon(PeerId peer, const Asker& asker, bool is_outrun = false);
-  // It is late with a call, or has failed one.
-  void NoteLapse(PeerId peer, Time now);
+  // It is late with a call, or has failed one. It `straggles` if most of that flight's calls are answered.
+  void NoteLapse(PeerId peer, Time now, bool straggles = false);
 
   void OnOpen(PeerId peer, PeerKind kind, Time now);
   void OnClosed(PeerId peer, const Status& why, bool was_silent, Time now);

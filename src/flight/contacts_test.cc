@@ -62,6 +62,24 @@ TEST_F(ContactsTest, ALateServerIsAvoidedUntilItAnswersAProbePromptly) {
   EXPECT_THAT(Destinations(), ElementsAre(0, 1, 1, 0));
 }
 
+// As one does whose host stalls.
+TEST_F(ContactsTest, OneThatStragglesAgainIsPassedOverForAWhileThoughItAnswersProbes) {
+  const auto straggle = [&] {
+    EXPECT_EQ(Served(300us), 0);
+    LeaveTheFirstBehind();
+    AnswerCall(0);
+    sent_.clear();
+    for (int i = 0; i < 2; ++i, WaitAnsweringProbes(50ms)) Served(300us);
+  };
+  straggle();
+  straggle();
+  EXPECT_EQ(Served(300us), 1);
+  WaitAnsweringProbes(5s);
+  for (int i = 0; i < 100; ++i) ASSERT_EQ(Served(300us), 0);
+  straggle();
+  EXPECT_EQ(Served(300us), 0) << "the earlier ones are forgotten";
+}
+
 // As a router does that is cut off from the shard nodes.
 TEST_F(ContactsTest, OneThatAnswersOnlyProbesIsTriedLessAndLess) {
   for (int i = 0; i < 1000; ++i, Wait(9ms)) {

@@ -35,21 +35,25 @@ class Hedging {
 
   Duration ExcessOf(PeerKind kind, size_t bytes) const { return Of(kind).latency.ExcessOf(bytes); }
 
+  // A hedge that is sent later would likely be answered too late.
+  Time LastChance(const Wait& wait) const {
+    return wait.wanted_by - std::max((wait.wanted_by - wait.sent) / 4, Ordinary(wait));
+  }
+
   // While there is still time for the hedge to be answered, but not so early that an ordinary call is hedged.
   // If most of a flight's calls are late, the cause is likely shared. A server that is only busy says so, or
   // has been slow for a while, and leaving it would only lengthen the others' queues.
   Time DueAt(const Wait& wait) const {
     const Duration left = wait.wanted_by - wait.sent;
-    const Duration ordinary = Of(wait.kind).latency.MeanOf(wait.bytes) * 3 / 2;
-    const Duration delay =
-        std::min(LateAfter(wait.kind, wait.bytes), std::max({tuning::kSoonestHedge, left * 2 / 5, ordinary}));
+    const Duration delay = std::min(LateAfter(wait.kind, wait.bytes),
+                                    std::max({tuning::kSoonestHedge, left * 2 / 5, Ordinary(wait)}));
     const int factor = wait.half_answered_at == kNever ? 2 : 1;
     const Duration soonest =
         std::max(factor * delay, std::min(left / tuning::kTimePerHedge, tuning::kLongestForbearance)) +
         (wait.queue * 3 / 2);
     const Duration if_busy =
         std::min((2 * (wait.usual + ExcessOf(wait.kind, wait.bytes))) + (wait.queue * 3 / 2),
-                 left - std::max(left / 4, ordinary));
+                 LastChance(wait) - wait.sent);
     return wait.sent + std::max(std::min(soonest, tuning::kSilence / 2), if_busy);
   }
 
@@ -88,6 +92,7 @@ class Hedging {
     bool was_rare = false;  // that hedge
   };
 
+  Duration Ordinary(const Wait& wait) const { return Of(wait.kind).latency.MeanOf(wait.bytes) * 3 / 2; }
   Account& Of(PeerKind kind) { return accounts_[static_cast<size_t>(kind)]; }
   const Account& Of(PeerKind kind) const { return accounts_[static_cast<size_t>(kind)]; }
 

@@ -88,6 +88,18 @@ class SiblingsTest : public FlightTest {
   }
 };
 
+// The thread sleeps until the straggler's reply or its own timer, with the other replies unread.
+TEST_F(SiblingsTest, OnASlowNetworkTheThreadWakesWhileAHedgeCanStillBeAnswered) {
+  for (int i = 0; i < 300; ++i, AnswerAll()) {
+    Ask("wide", 20, {.deadline = 12ms});
+    Go();
+    Wait(i % 2 == 0 ? 2ms : 3500us);
+  }
+  Ask("wide", 20, {.deadline = 12ms});
+  Go();
+  EXPECT_LE(dispatcher().next_tick(), now_ + 8ms);
+}
+
 TEST_F(SiblingsTest, AStragglerIsHedgedBeforeCallsThatAreAllLate) {
   for (int i = 0; i < 2; ++i, Go()) Ask("wide", 20, {.deadline = 12ms});
   ASSERT_THAT(sent_, SizeIs(8));

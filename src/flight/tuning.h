@@ -25,6 +25,13 @@ inline constexpr size_t kMostAbandoned = 256;
 inline constexpr Duration kMeanTimeSpread = 5s;
 // Meanwhile one with so long a queue gets half as many calls. Any less, and old news would steer them all.
 inline constexpr Duration kQueueThatHalves = 10ms;
+// A node whose host stalls again and again answers probes well in between. So it is passed over while it has
+// straggled so much more than another, which one pause cannot do. See
+// journal/whole-lanes-on-separate-machines.md.
+inline constexpr double kStragglesForgiven = 1.5;
+inline constexpr int kStraggleMemory = 32;  // calls
+inline constexpr Duration kStragglesHalveIn = 10s;
+inline constexpr double kLeastStraggles = 0.01;  // arithmetic on denormal numbers is slow
 // Routers that themselves take one part in so many of a call's time are passed by, for ever longer. They
 // must first have done so without a break for one to three times the next, so that readers leave a few at a
 // time.
