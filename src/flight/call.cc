@@ -201,6 +201,8 @@ void Call::SendTo(uint32_t slot, Time now) {
       wait_.bytes += contact.attempts.back().bytes;
     wait_.usual = contact.usual;
     wait_.queue = contact.queue;
+    wait_.is_crowded =
+        std::ranges::any_of(choices_.usual, [&](PeerId each) { return context.contacts[each].is_crowded; });
     context.contacts.Send(peer,
                           {.asker = this,
                            .slot = slot,

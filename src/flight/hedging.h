@@ -23,6 +23,7 @@ class Hedging {
     Time half_answered_at = kNever;  // of its flight's other calls
     Duration usual{};                // for the server's calls, lately
     Duration queue{};                // as the server last said
+    bool is_crowded = false;         // it or another that could answer
   };
 
   // A server that has taken longer is avoided.
@@ -42,7 +43,8 @@ class Hedging {
 
   // While there is still time for the hedge to be answered, but not so early that an ordinary call is hedged.
   // If most of a flight's calls are late, the cause is likely shared. A server that is only busy says so, or
-  // has been slow for a while, and leaving it would only lengthen the others' queues.
+  // has been slow for a while, and leaving it would only lengthen the others' queues. Crowded ones
+  // have queues by chance, and all their readers would hedge at once.
   Time DueAt(const Wait& wait) const {
     const Duration left = wait.wanted_by - wait.sent;
     const Duration delay = std::min(LateAfter(wait.kind, wait.bytes),
@@ -52,9 +54,10 @@ class Hedging {
         std::max(factor * delay, std::min(left / tuning::kTimePerHedge, tuning::kLongestForbearance)) +
         (wait.queue * 3 / 2);
     const Duration if_busy =
-        std::min((2 * (wait.usual + ExcessOf(wait.kind, wait.bytes))) + (wait.queue * 3 / 2),
-                 LastChance(wait) - wait.sent);
-    return wait.sent + std::max(std::min(soonest, tuning::kSilence / 2), if_busy);
+        std::max((2 * (wait.usual + ExcessOf(wait.kind, wait.bytes))) + (wait.queue * 3 / 2),
+                 wait.is_crowded ? std::min(left * 2 / 3, tuning::kLongestForbearance) : 0ns);
+    return wait.sent +
+           std::max(std::min(soonest, tuning::kSilence / 2), std::min(if_busy, LastChance(wait) - wait.sent));
   }
 
   // For a call that is one of `burst` made together. Thousands of readers may spend all their hedges at once,
