@@ -84,7 +84,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | Gone | Replaced by [the mixed path](one-read-call.md) |
 | [holding-back](holding-back.md) | 2027-01-08 | Clients hold back only for lasting overload, and judge calls by their size. | Gone | Superseded by [overload-rules](overload-rules.md) |
 | [overload-rules](overload-rules.md) | 2027-01-10 | Readers send the share that servers ask for, bound what they have in flight, and hedge away from no busy server. | `src/flight/pacing.h` | Its window is revised by the next |
-| [holding-back-while-it-helps](holding-back-while-it-helps.md) | 2027-01-10 | A reader bounds its lookups only once all are late, and judges servers by when their replies arrived. | `src/flight/pacing.cc` | Stands |
+| [holding-back-while-it-helps](holding-back-while-it-helps.md) | 2027-01-10 | A reader bounds its lookups only once all are late, and judges servers by when their replies arrived. | `src/flight/pacing.cc` | Revised by the next |
+| [defences-near-the-peak](defences-near-the-peak.md) | 2027-01-10 | A short queue is no reason to spread, refuse, detour or hedge. Readers heed shares only while they lose lookups. | `src/flight/pacing.cc` | Stands |
 | [few-large-nodes](few-large-nodes.md) | 2027-01-08 | Queues put hedges off, and readers leave a crowded replica by chance. | `src/flight/contacts.h` | Revised by [overload-rules](overload-rules.md) |
 | [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | Gone | Rules replaced by [the read policy](read-policy.md) |
 | [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | Gone | Replaced by [overload-rules](overload-rules.md) |

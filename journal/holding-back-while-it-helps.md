@@ -94,3 +94,4 @@ at 14,000 requests/s on 24 Zen 5 cores, 10 of them the rankers'. **There is one 
 
 So the window is mended, and my first guess was right after all about the rest: shares refuse about three times as many lookups as would have been late. They need the same test, that holding back must save more than it costs.
 Detours may add to it. The old path left routers that carried only sparse tables only once most lookups failed, and came back if the nodes had queues. Flights leave after two slow replies.
+[Both were mended, but spreading cost more than either](defences-near-the-peak.md).

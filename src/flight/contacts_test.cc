@@ -185,6 +185,15 @@ TEST_F(QueuesTest, QueuesAtEveryReplicaSoonEndTheHedging) {
   EXPECT_LE(hedges(), 5);
 }
 
+TEST_F(QueuesTest, AmongCrowdedReplicasASuddenQueueIsSatOutButAPauseIsNot) {
+  Run(300, {500us, 500us, 500us});
+  Run(1, {7ms, 7ms, 7ms});
+  EXPECT_EQ(hedges(), 0);
+  Run(300, {500us, 500us, 500us});
+  Run(20, {50ms, 500us, 500us});
+  EXPECT_EQ(std::ranges::count(lookups_, Code::kOk, &Asked::code), 621);
+}
+
 TEST_F(QueuesTest, ACrowdedReplicasCallsAreSpreadOverAllAndComeBackOnceItHasRoom) {
   ASSERT_EQ(Run(100, {500us, 500us, 500us}, /*crowded=*/false), std::vector(100, 0));
   const std::vector<int> spread = Run(600, {3ms, 500us, 500us});

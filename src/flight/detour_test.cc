@@ -46,6 +46,13 @@ TEST_F(DetourTest, StallsAreNoReasonToLeave) {
   }
 }
 
+TEST_F(DetourTest, NorIsAMomentInWhichTheirCoresAreShort) {
+  for (int moment = 0; moment < 30; ++moment) {
+    ASSERT_EQ(Run(1750ms, 5ms), 1) << moment;
+    ASSERT_EQ(Run(250ms, 11ms), 1) << moment;
+  }
+}
+
 TEST_F(DetourTest, NorAreQueuesInNodes) {
   router_called_ = 9ms;
   EXPECT_EQ(Run(60s, 11ms), 1);
