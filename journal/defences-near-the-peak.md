@@ -54,19 +54,21 @@ Full runs at 9,000 in the third sitting then refused 14 lookups and none.
 
 ### The plateau
 
-Since shares now cost nothing below the peak, they may be firmer. On time a second in probes of 3 s, onset included, which took turns on one cluster. The highest passing probe was about 12,000.
+On time a second in probes of 3 s, onset included, which took turns on one cluster. The highest passing probe was about 12,000.
 
 | Offered | 15,000 | 17,000 | 26,000 | 50,000 | Answered too late, at 26,000 |
 |---|---|---|---|---|---|
-| Nodes aim at a wait of 15% of the deadline | 10,860 | 11,110 | 10,430 | 7,310 | 6,273 |
-| **At 10%** | 12,160 | 12,140 | 11,720 | 9,500 | 1,894 |
+| **Nodes aim at a wait of 15% of the deadline** | 10,860 | 11,110 | 10,430 | 7,310 | 6,273 |
+| At 10% | 12,160 | 12,140 | 11,720 | 9,500 | 1,894 |
 | 15%, and losses open a window if any share has fallen | 11,400 | 12,000 | 11,130 | 7,600 | 4,008 |
 | 10%, and that window | 11,490 | 12,770 | 11,760 | 9,760 | 3,830 |
 | 15%, and that window in place of the shares | 12,740 | 13,530 | 11,750 | 1,980 | 5,285 |
 
+- I chose 10%, and took it back. These runs came before the nodes' common beat, on which those of one core all wake together and wait for each other. Simulated shared cores then never get below that aim,
+  so the share does not rise: at twice the peak they kept 76 to 90% of it, in three seeds. In two shorter runs, 12% kept 81 and 90, and 15% kept 93 in both.
 - A window that losses open is as good as any share up to twice the peak, and no use at four times. For 2,500 simulated rankers it keeps nothing. **So shares stay.**
 - Beside shares it adds little, and simulated recovery took 0.5 to 0.9 s, not 0.1 to 0.9. Opened by losses alone, it failed 11 scripted cases, such as a slow and uneven network.
-- Refusing a lookup that has less time left than a typical one takes changed nothing at 26,000: 7,761 were answered late, beside 7,255 and 7,704. The shorter queue is what cut the late answers.
+- Refusing a lookup that has less time left than a typical one takes changed nothing at 26,000: 7,761 were answered late, beside 7,255 and 7,704. Only a shorter queue cut the late answers.
 
 ## Detours
 
@@ -104,6 +106,9 @@ With the first of these changes it was 99.98; 99.2%, with none refused, and the 
 
 ## Left open
 
-- At four times the peak, under 80% of it is on time on sockets. The rankers' own cores are then full, and no server sees that.
+- **The plateau misses its targets on sockets:** 87% of the peak at twice, and 61% at four times, in the one probe each above. The rankers' own cores are then full, and no server sees that.
+  A node could aim at a wait beyond its usual one, which would allow the shorter queue.
 - Just above the peak, the least of many noisy shares refuses more than it need.
 - A hedge past stalled routers still makes a ranker dial the wide shards' other replicas: about 1,000 dials in a full run.
+- The simulated check of direct calls with lost packets passes by a small margin: 5 of 38 other seeds miss its p99.9, and 2 of 8 did before. All the live replicas of a shard have then lost a packet to one reader,
+  which waits 200 ms for TCP and has no router. Each time costs about ten lookups, and the check allows twenty.
