@@ -90,6 +90,9 @@ The simulated fleets with full links or a hot shard collapsed in some seeds, so 
 The first figure for full links is with the nodes' common beat, and the first two for the hot shard are without it. At 60% of the peak, with pauses or without a zone, every seed kept 99.5% or more.
 The hot shard's misses are in the first 100 ms, when it suddenly costs four times as much.
 
+Leaving a server that is cut off cost no hedge, even for one that is cut off too. So a cluster that was all in doubt had no budget at all. With one, its worst three of six seeds went from 98.5, 98.5 and 99.2% on time
+to 98.5, 99.6 and 99.95.
+
 These gained nothing that showed: learning a server's usual time from calls that were outrun, trusting a crowded server for longer, and hedging only to trusted ones.
 On sockets, six probes each from 12,000 to 13,000 showed no gain from hedging no call before half of its time, or from not avoiding late replicas. The probes differed by up to 15 points among themselves.
 [Passing over replicas that straggle again](whole-lanes-on-separate-machines.md) does not undo the gathering. A full run at 9,000 had 99.90% on time with it and passed, and 99.63% without.

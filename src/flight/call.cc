@@ -149,6 +149,7 @@ Time Call::HedgeAt(Time now) const {
 void Call::Hedge(Time now) {
   const FlightContext& context = flight_.context();
   bool are_all_broken = true;
+  bool is_one_only_unhealthy = false;
   for (uint64_t late = awaited_; late != 0; late &= late - 1) {
     const PeerId peer = choices_[std::countr_zero(late)];
     if (peer == kSelf) {
@@ -158,12 +159,16 @@ void Call::Hedge(Time now) {
     context.contacts.NoteLapse(peer, now, /*straggles=*/flight_.half_answered_at() != kNever);
     const Contacts::Contact& contact = context.contacts[peer];
     const Time sent = context.contacts.AttemptOf(peer, *this).sent;
-    are_all_broken &= contact.says_unhealthy() || context.contacts.Lacks(peer, now) ||
-                      contact.IsSilentAfter(now - sent, now);
+    if (!context.contacts.Lacks(peer, now) && !contact.IsSilentAfter(now - sent, now)) {
+      are_all_broken &= contact.says_unhealthy();
+      is_one_only_unhealthy = true;
+    }
     // It gets the chance to say that it is only busy.
     if (now - std::max(sent, contact.heard_at) >= tuning::kSilence / 2) context.contacts.Probe(peer, now);
   }
   const Pick next = Choose(now);
+  // When all are cut off, they are late for the usual reasons.
+  if (is_one_only_unhealthy && next.standing == Standing::kUnhealthy) are_all_broken = false;
   if (next.slot && (are_all_broken || (CouldAnswer(choices_[*next.slot], now) && PayForHedge(now)))) {
     context.counters.hedges.Add();
     return SendTo(*next.slot, now);

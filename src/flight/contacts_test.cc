@@ -190,7 +190,8 @@ TEST_F(QueuesTest, AmongCrowdedReplicasASuddenQueueIsSatOutButAPauseIsNot) {
   Run(1, {7ms, 7ms, 7ms});
   EXPECT_EQ(hedges(), 0);
   Run(300, {500us, 500us, 500us});
-  Run(20, {50ms, 500us, 500us});
+  Run(20, {200ms, 500us, 500us});
+  EXPECT_GT(hedges(), 0);
   EXPECT_EQ(std::ranges::count(lookups_, Code::kOk, &Asked::code), 621);
 }
 
