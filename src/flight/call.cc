@@ -244,7 +244,9 @@ void Call::OnReply(uint32_t slot, PeerId peer, Frame reply, Time now) {
 void Call::OnRefused(uint32_t slot, const Status& why, Time now) {
   refused_by_ |= Bit(slot);
   ever_refused_by_ |= Bit(slot);
-  refusal_ = why;
+  // If the routers are only slow, that this reader has yet to dial a shard does not make it unavailable.
+  const bool are_routers_slow = awaited_ != 0 || refusal_.code() == Code::kDeadlineExceeded;
+  if (choices_[slot] != kSelf || why.reason() != kShardIsBeingDialled || !are_routers_slow) refusal_ = why;
   flight_.NoteNews();
   if (IsTheCallersFault(why) || IsOverLimit(why))
     return part_.empty() ? End(State::kFailed) : SettleForPart();
@@ -297,13 +299,11 @@ Status Call::WhyUnanswered() const {
   if (refusal_.code() == Code::kVersionUnavailable || refusal_.code() == Code::kCorrupt) {
     if (awaited_ == 0 || HaveAllRefused()) return {Code::kUnavailable, refusal_.message()};
   }
-  // One router's word that a shard is out of reach says more than the wait for the next. That this reader has
-  // yet to dial it says nothing.
-  const bool is_out_of_reach = refusal_.code() == Code::kUnavailable &&
-                               (own_refusal_.empty() || refusal_.reason() != kShardIsBeingDialled);
+  // One router's word that a shard is out of reach says more than the wait for the next.
   const bool is_told =
-      !refusal_.ok() && (awaited_ == 0 || HaveAllRefused() || IsTheCallersFault(refusal_) ||
-                         IsOverLimit(refusal_) || (is_out_of_reach && (is_routed() || flight_.gives_way())));
+      !refusal_.ok() &&
+      (awaited_ == 0 || HaveAllRefused() || IsTheCallersFault(refusal_) || IsOverLimit(refusal_) ||
+       (refusal_.code() == Code::kUnavailable && (is_routed() || flight_.gives_way())));
   if (is_told) return refusal_;
   if (awaited_ != 0 || state_ == State::kUnsent)
     return {Code::kDeadlineExceeded, "no reply before the deadline"};

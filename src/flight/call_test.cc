@@ -156,6 +156,18 @@ TEST_F(FlightTest, ALookupThatOnlyWaitsForAStalledRouterTimesOutThoughItsShardsA
   }
 }
 
+TEST_F(FlightTest, SoDoesOneWhoseRouterHasWaitedForASilentShard) {
+  for (PeerId node = 0; node < kRouter; ++node) undialled_.insert(node);
+  Begin(LookupPath::kAuto);
+  const Asked& asked = Ask("wide", 2, {.deadline = 300ms});
+  Go();
+  Wait(262ms);
+  Reply(sent_.at(0), Status(Code::kDeadlineExceeded, "no reply", kShardIsSilent));
+  Wait(38ms);
+  ASSERT_EQ(asked.code(), Code::kDeadlineExceeded) << asked.answer->status().message();
+  EXPECT_THAT(asked.answer->status().message(), testing::EndsWith("not connected yet"));
+}
+
 // A lookup of two IDs is too small to pay for direct calls.
 class HalfBlindRoutersTest : public FlightTest, public testing::WithParamInterface<bool> {
  protected:
