@@ -106,9 +106,11 @@ With 6 to 10 runnable threads on each core, the outside checker saw new clients'
 The first cure ran them on the client's own loops until `Connect` returned. [That only eased it](outside-check-of-0.3.0.md#what-failed), since most dials follow the first lookups.
 
 Keeping that up until the first answer would have moved the edge again: a lookup can need a new link at any age, and then waits for a thread that is meant to yield to it.
-So **a client's thread for handshakes now has the client's own priority,** and the special case is gone. It still keeps OpenSSL off the loops. The only dials for which no lookup waits are those of spare links, which the pace above already holds to a small share.
+So **a client's thread for handshakes now has the client's own priority.** It still keeps OpenSSL off the loops. The only dials for which no lookup waits are those of spare links, which the pace above already holds to a small share.
 With twelve spinning threads on the client's one core, and its router paused after `Connect` so that it must dial 8 shards, the slowest of 30 first lookups took 1.44, 1.72 and 1.20 s before, and 0.47, 0.58 and 0.41 s now, in turns.
 None failed in either, and the old build was at `-O1`. With no router, `Connect` makes those dials itself, and the two did not differ.
+
+I also deleted the first cure as needless, and was wrong. An outside check makes 60 clients at once in one process, and the one thread then had a sixtieth of its time: the slowest `Connect` took 4.6 and 6.7 s, where it had taken 1.0 and 1.1. Both now stand.
 
 Routers and nodes keep nice 10, since there a crowd of strangers competes with lookups. The tables above were taken with clients at nice 10, and were not repeated: arrivals that share cores with running rankers may now cost those more.
 

@@ -14,6 +14,7 @@
 #include "client/ordered_lookup.h"
 #include "client/source_floor.h"
 #include "engine/engine.h"
+#include "net/handshake.h"
 
 namespace sheaf {
 namespace {
@@ -389,6 +390,7 @@ Result<std::unique_ptr<Client>> ConnectClient(const ClientOptions& options) {
                        .reports_traffic = options.reports_traffic,
                        .log = HookFor(options)};
   SHEAF_TRY(WithReserve([&] {
+    const HandshakeThread::Bypass while_connecting(security);
     SHEAF_TRY(client->StartEngine(std::move(engine), security));
     return client->engine().WaitUntilReady(std::clamp(options.connect_timeout, 0ms, kLongestConnect), [&] {
       const InHostCode host;

@@ -22,11 +22,11 @@ INSTANTIATE_TEST_SUITE_P(EachTls, GrpcArrivalTest, testing::Values(TLS1_2_VERSIO
 TEST_P(GrpcArrivalTest, ItsHandshakeYieldsToLookupsAndOpenSslKeepsNoSecretThatItDoesNotUse) {
   const TempDir folder;
   ASSERT_TRUE(MakeClusterCertificates(folder.path()).ok());
-  const auto load = [&](const char* name) {
+  const auto load = [&](const char* name, Role role = Role::kClient) {
     const CertificateFiles files = CertificateFilesOf(folder.path(), name);
-    return *Security::Load({.ca = files.ca, .cert = files.cert, .key = files.key});
+    return *Security::LoadForServer({.ca = files.ca, .cert = files.cert, .key = files.key}, role, name);
   };
-  const GrpcSetting setting{.security = load("router")};
+  const GrpcSetting setting{.security = load("router", Role::kRouter)};
   SSL_CTX_set_info_callback(setting.security.keys()->context.get(), [](const SSL*, int, int) {
     best_rank = std::min(best_rank.load(), SchedulingRank());
   });

@@ -34,6 +34,20 @@ std::shared_ptr<HandshakeThread> HandshakeThread::OfProcess(Role role) {
   return thread;
 }
 
+HandshakeThread::Bypass::Bypass(const Security& security) : security_(security), keys_(security.keys()) {
+  if (!keys_) return;
+  const HoldForks hold;
+  const std::lock_guard lock(security_.handshakes().mutex_);
+  security_.handshakes().bypassing_.insert(keys_.get());
+}
+
+HandshakeThread::Bypass::~Bypass() {
+  if (!keys_) return;
+  const HoldForks hold;
+  const std::lock_guard lock(security_.handshakes().mutex_);
+  security_.handshakes().bypassing_.erase(keys_.get());
+}
+
 HandshakeThread::~HandshakeThread() {
   if (guard_.forked()) std::ignore = loop_.release();  // The child has no such thread.
   const HoldForks hold;
@@ -97,16 +111,18 @@ Result<std::shared_ptr<Handshake>> HandshakeThread::Begin(EventLoop& loop, std::
   if (way_back.expired()) {
     SHEAF_ASSIGN(way_back, Mailbox::Open(loop));
   }
-  return std::shared_ptr<Handshake>(new Handshake(*this, way_back, std::move(keys), side));
+  const bool bypasses = bypassing_.contains(keys.get());
+  return std::shared_ptr<Handshake>(new Handshake(*this, way_back, std::move(keys), side, bypasses));
 }
 
 Handshake::Handshake(HandshakeThread& thread, std::weak_ptr<Mailbox> way_back,
-                     std::shared_ptr<const Keys> keys, HandshakeSide side)
+                     std::shared_ptr<const Keys> keys, HandshakeSide side, bool bypasses)
     : thread_(thread),
-      way_out_(thread.inbox_),
+      way_out_(bypasses ? way_back : thread.inbox_),
       way_back_(std::move(way_back)),
       keys_(std::move(keys)),
-      side_(side) {}
+      side_(side),
+      bypasses_(bypasses) {}
 
 Handshake::~Handshake() = default;
 
@@ -133,7 +149,8 @@ void Handshake::SendOut() {
 }
 
 void Handshake::OnDelivered(std::shared_ptr<Letter> self) {
-  if (std::exchange(is_outbound_, false)) return thread_.Enqueue(std::static_pointer_cast<Handshake>(self));
+  if (std::exchange(is_outbound_, false))
+    return bypasses_ ? RunStep() : thread_.Enqueue(std::static_pointer_cast<Handshake>(self));
   if (is_abandoned_) return Abandon();
   ++steps_;
   std::exchange(done_, nullptr)(std::exchange(step_, {}));

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 
 #include "base/fork_gate.h"
 #include "net/mailbox.h"
@@ -28,6 +29,20 @@ enum class HandshakeSide : uint8_t { kClient, kServer, kGrpcServer };
 // one new caller is greeted, the newest: in a long queue, the oldest are about to give up.
 class HandshakeThread {
  public:
+  // While one lives, handshakes that begin with this identity's present keys run on their own loops. It is
+  // for clients that have no lookups to protect yet, and may be many to the one thread.
+  class Bypass {
+   public:
+    explicit Bypass(const Security& security);
+    Bypass(const Bypass&) = delete;
+    Bypass& operator=(const Bypass&) = delete;
+    ~Bypass();
+
+   private:
+    const Security security_;
+    const std::shared_ptr<const Keys> keys_;
+  };
+
   // The first role settles the priority. A client keeps its own, since its lookups wait for its dials. So
   // does a controller, which makes no lookups, and must greet nodes before they seem dead.
   static std::shared_ptr<HandshakeThread> OfProcess(Role role);
@@ -62,6 +77,7 @@ class HandshakeThread {
 
   std::mutex mutex_;  // which the thread never takes
   std::map<const EventLoop*, std::weak_ptr<Mailbox>> ways_back_;
+  std::set<const Keys*> bypassing_;
   std::shared_ptr<Mailbox> inbox_;
   std::unique_ptr<EventLoop> loop_;
 };
@@ -97,7 +113,7 @@ class Handshake final : public Mailbox::Letter, public std::enable_shared_from_t
   friend class HandshakeThread;
 
   Handshake(HandshakeThread& thread, std::weak_ptr<Mailbox> way_back, std::shared_ptr<const Keys> keys,
-            HandshakeSide side);
+            HandshakeSide side, bool bypasses);
 
   void OnDelivered(std::shared_ptr<Letter> self) override;
   void SendOut();
@@ -110,6 +126,7 @@ class Handshake final : public Mailbox::Letter, public std::enable_shared_from_t
   const std::weak_ptr<Mailbox> way_back_;
   const std::shared_ptr<const Keys> keys_;
   const HandshakeSide side_;
+  const bool bypasses_;  // Its loop then stands in for the thread.
   std::atomic<bool> is_abandoned_ = false;
   Done done_;         // the loop's own
   size_t steps_ = 0;  // that have come back

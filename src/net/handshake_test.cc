@@ -128,6 +128,18 @@ TEST_F(HandshakeTest, AClientsKeepsItsPriority) {
   EXPECT_EQ(rank, std::max(0, SchedulingRank()));
 }
 
+TEST_F(HandshakeTest, AClientThatIsConnectingDoesNotWaitForIt) {
+  const Security reader = As("reader");
+  const Security node = As("node");
+  const std::unique_ptr<Server> server = Serve(node);
+  Stall();
+  const HandshakeThread::Bypass connecting(reader);
+  const HandshakeThread::Bypass accepting(node);  // It shares the process's thread.
+  BlockingRpc rpc(reader);
+  EXPECT_EQ(Echo(rpc, server->address()), "ok");
+  Resume();
+}
+
 TEST_F(HandshakeTest, AControllersKeepsItsPriority) {
   std::atomic<int> rank = INT_MAX;
   std::function<void()> note = [&] { rank = SchedulingRank(); };
