@@ -83,3 +83,70 @@ I expected the budget to be the limit, as the prototype's is 10%. It gains nothi
 
 What landed differs from the chosen row in two ways. One straggle is forgiven, and a pause counts once, so that a reader does not leave its zone for every pause. And a ranker wakes early only if it would otherwise be too late to hedge:
 waking early always failed two of the simulation's targets, with lost packets and at 95% of the peak.
+
+That form then ran beside the old client on other machines, whose hosts withheld 17 to 19%. Within 12 ms it had **69.2% against 58.4**, and the prototype 72.7. On the quietest third they had 95.8, 84.2 and 95.7. That is one run, and the new build also had other changes to holding back.
+On those hosts one lane had only 89.7% within 100 ms at 16,700/s, and 86.6% through a delta and a lost machine, with 99.6% on the quietest third. The prototype did not run at that rate there.
+
+## Fifteen lanes
+
+499 machines with 1,996 cores: 225 nodes, 267 machines with 2,403 rankers, three each for routers and controllers, and the publisher's. The build was `1422e85b` with the two changes above.
+The nodes formed a cluster in 6.6 s, and the first version took 18.5 s. **No answer was wrong, of 20 million.** Each row is one run, in the order of its number.
+By the rule for one machine every run is void, since hosts withheld 6 to 10% of the time, and up to 62%. None passes the gate.
+
+| | Requests/s | Deadline, ms | Trouble beyond the pauses | % on time | In the cut-over | Within 12 ms | The quietest third: on time; 12 ms | p50; p99, ms | % refused | One ID, within 12 ms | Aim |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 25,200 | 12 | 30 s, a delta, a lost machine | **93.3** | 93.1 | 93.3 | **99.5** | 4.8; late | 0.5 | 97.2 | 92 and 99: met |
+| 1 | The prototype, at the same moments | | | | | 93.9 | 99.7 | 4.5; 32 | 0 | | |
+| 2 | 125,000 | 100 | The same | **99.22** | 99.20 | 86.7 | 99.98; 94.6 | 5.7; 81 | 0.3 | 95.6 | 99: met |
+| 4 | The prototype | 100 | 15 s | 99.53 | | 91.5 | 100; 99.4 | 4.9; 64 | 0.2 | | |
+| 3 | 250,000 | 100 | 30 s, a delta, a lost machine | **95.15** | 94.95 | 62.6 | 99.63; 79.9 | 9.5; late | 2.3 | 84.1 | 95: met, barely |
+| 5 | The prototype | 100 | 15 s | 96.36 | | 72.4 | 99.77; 88.5 | 7.9; late | 2.7 | | |
+| 6 | 300,000 | 100 | 6 s | 90.8, or 272,000/s | | 43.3 | 99.0; 65.4 | 14; late | 3.9 | 70.1 | |
+| 7 | 500,000 | 100 | 6 s | 58.1, or **290,000/s** | | 1.9 | 70.6; 4.5 | 80; late | 23.6 | 22.9 | 90% of the peak: met |
+| 8 | 150,000 | 100 | 22 s, a zone lost for 11 | **98.88** | | 79.3 | 99.96; 89.9 | 7.0; late | 0.4 | 94.6 | 99: **missed** |
+
+- Row 7 is twice the brief's rate, but only 1.8 times row 6's goodput. Its worst second had 251,000 on time.
+- The zone took 75 nodes, a router and a controller that did not lead. Its rankers lived. The four seconds before the loss had 98.9%, and the worst one after it 97.7%. So the hosts cost more than the zone did. 25 lookups ended as `unavailable`.
+- **A delta took 11.8, 13.1 and 13.4 s to reach every ranker**, where the gate allows 8. See [below](#why-a-delta-is-late).
+- At 2.4 billion rows of 256 B, `sheaf plan` gives each of these nodes 132 GB for one version, and a limit of 295 GB. At 180 x 3 on the default plan that is 6.6 and 15 GB. The answers would be four times as large too, which was not run.
+
+### Where the time goes
+
+| At 250,000/s | Measured | The limit | How that was counted |
+|---|---|---|---|
+| On time a second | 237,900 | 240,900 | The prototype, half a minute later, with no delta or lost machine |
+| The typical request, ms | 9.5; 4.8 at 25,200/s | 1.4; 3.3 | The kernel's least round trip, a gather and the cipher; and one ID sent to three replicas meanwhile |
+| Sheaf's own CPU a request, ms | 1.09 | 0.37 | A gather, five calls over loopback, the cipher twice and a copy. The prototype took 1.13. |
+| The machines' CPU a request, ms | 3.35 | 3.28 | The prototype |
+| Packets a request | 11.7 | 10 | A call and a reply for each shard. The prototype took 12.7. |
+
+| ms from when a request was due: typical; the slowest 1% | Calls made | First reply | Half | 90%, and the last | Done |
+|---|---|---|---|---|---|
+| 25,200/s, at 12 ms | 0.09; 6.3 | 3.0; late | 3.6; late | 4.4; late | 4.8; late |
+| 125,000/s | 0.08; 6.4 | 3.1; 48 | 3.8; 61 | 5.5; 77 | 5.7; 81 |
+| 250,000/s | 0.13; late | 4.4; late | 5.7; late | 9.1; late | 9.5; late |
+
+| A delta of 65 MB, s: half; 90%; the last | The writer is done | Nodes have the bytes | Nodes have the version | Rankers do | The bytes need |
+|---|---|---|---|---|---|
+| 25,200/s | 1.3 | 1.9; 2.9; **8.5** | 8.6; 8.9; 9.0 | 9.8; 10.0; 11.8 | 0.4, for the writer's three copies and four hops at 640 MB/s |
+| 125,000/s | 1.4 | 2.1; 2.7; **11.0** | 11.1; 11.3; 11.5 | 12.4; 12.4; 13.1 | |
+| 250,000/s | 1.5 | 2.0; 4.5; **11.5** | 11.8; 12.0; 12.0 | 13.0; 13.1; 13.4 | |
+
+| % of machines' time, at 250,000/s | Computing | Kernel | Interrupts | Disk | Waiting | Withheld | CPU a request, ms: Sheaf; the tunnel; all |
+|---|---|---|---|---|---|---|---|
+| Rankers' | 10.7 | 29.4 | 4.8 | 0 | 45.0 | 10.1 | 0.55; 0.44; 1.89 |
+| Nodes' | 12.0 | 22.9 | 5.7 | 0 | 49.5 | 9.9 | 0.54; 0.42; 1.45 |
+| Routers', which serve only views | 5.7 | 9.5 | 3.0 | 0 | 77.0 | 4.9 | 0.003 |
+
+Idle cores wait for packets. Even at 500,000/s they were idle for a third of the time.
+
+**Why the last were last: their own ranker's machine.** The quarter of rankers' machines with the most withheld had 85% of the misses at 25,200/s, 97% of the slowest 1% at 125,000/s, and 86% of the misses at 250,000/s.
+The same quarter of nodes was last in 29%, so steering leaves them little more than their share. At 250,000/s, 49% of the misses lost most time before half of their replies had come, 47% were refused, and 4% waited for a straggler.
+
+**Two fears came to little.**
+
+- *Many peers.* The prototype's machines were each given one lane, and had about 17 peers. Sheaf's rankers' machines had 108, and its nodes 160. That cost a ranker's machine about 0.1 ms a request outside Sheaf, partly in the search for a tunnel's socket.
+- *Uneven lanes.* Homes are drawn by chance. At 250,000/s the lanes had 0.85 to 1.13 of the mean, a lane's zones 0.75 to 1.33, and single nodes 0.4 to 1.8, as readers left slow ones. The busiest quarter of nodes was last in just 25% of the misses.
+  I had planned to deal homes out in turn, and did not build it. Readers kept to their lanes: dials were 350 a second, against 1,760 at 500,000/s, when they tried their second.
+
+**What stands in the way** is a point or so to the prototype, and then the hosts. The quietest third of rankers' machines had 99.6% at 250,000/s.
