@@ -24,7 +24,7 @@ The machines are virtual, with four AMD EPYC cores, on shared hosts. Their traff
 The workload is `kestrel` from a seed: 20 million rows of 64 B, 4,000 IDs a request, and TLS. Every answer was checked. A node has a machine and four threads, and a ranker's machine has nine rankers in one zone.
 Four times a second a node pauses for 50 ms. A lost machine dies silently: its servers are killed behind a packet filter, so no connection is reset.
 
-`experiments/fleet` has the timetable, and `bench/results/2027-01-10-machines-*.txt` every figure.
+`bench/results/2027-01-10-machines-*.txt` have every figure, and the large runs' steps.
 
 ## One lane
 
@@ -90,7 +90,7 @@ On those hosts one lane had only 89.7% within 100 ms at 16,700/s, and 86.6% thro
 ## Fifteen lanes
 
 499 machines with 1,996 cores: 225 nodes, 267 machines with 2,403 rankers, three each for routers and controllers, and the publisher's. The build was `1422e85b` with the two changes above.
-The nodes formed a cluster in 6.6 s, and the first version took 18.5 s. **No answer was wrong, of 20 million.** Each row is one run, in the order of its number.
+The nodes formed a cluster in 6.6 s, and the first version took 18.5 s. **No answer was wrong, in 20 million requests.** Each row is one run, in the order of its number.
 By the rule for one machine every run is void, since hosts withheld 6 to 10% of the time, and up to 62%. None passes the gate.
 
 | | Requests/s | Deadline, ms | Trouble beyond the pauses | % on time | In the cut-over | Within 12 ms | The quietest third: on time; 12 ms | p50; p99, ms | % refused | One ID, within 12 ms | Aim |
@@ -141,7 +141,7 @@ By the rule for one machine every run is void, since hosts withheld 6 to 10% of 
 Idle cores wait for packets. Even at 500,000/s they were idle for a third of the time.
 
 **Why the last were last: their own ranker's machine.** The quarter of rankers' machines with the most withheld had 85% of the misses at 25,200/s, 97% of the slowest 1% at 125,000/s, and 86% of the misses at 250,000/s.
-The same quarter of nodes was last in 29%, so steering leaves them little more than their share. At 250,000/s, 49% of the misses lost most time before half of their replies had come, 47% were refused, and 4% waited for a straggler.
+That quarter of the nodes was last in 29 to 33%, so steering leaves them little more than their share. At 250,000/s, 49% of the misses lost most time before half of their replies had come, 47% were refused, and 4% waited for a straggler.
 
 **Two fears came to little.**
 
@@ -150,3 +150,51 @@ The same quarter of nodes was last in 29%, so steering leaves them little more t
   I had planned to deal homes out in turn, and did not build it. Readers kept to their lanes: dials were 350 a second, against 1,760 at 500,000/s, when they tried their second.
 
 **What stands in the way** is a point or so to the prototype, and then the hosts. The quietest third of rankers' machines had 99.6% at 250,000/s.
+
+### Why a delta is late
+
+Nine nodes in ten had its bytes in 3 to 5 s, and the last few needed 8 to 11. I read six of those second by second. Three were on hosts that withheld 35 to 60%, and two were healthy, with a stalling source as the likely cause.
+Most of the time they took **260 to 520 KB in a second, or nothing: the floor of [`SendPace`](bugs/uploads-crowd-out-lookups.md) is 256 KiB/s.** After 7 to 9 s they sped up, which is about the two lulls in which it learns that a delay is not its own.
+So this looks like its known gap with jitter. On one machine that gap costs a writer time, but among 210 followers some always meet it, and the publish waits for them.
+
+- A follower keeps a source for as long as it brings any rows, though the parent's other two replicas may have had them all for seconds.
+- The leader waits for third copies, and in run 1 began to park three whole shards of 288 MB on stand-ins, for want of 14 MB each. It dropped them two seconds later.
+
+`experiments/fleet/pace.patch` tried to show the cause, on 11 lanes of one shard that each took a delta of that size. The variants took turns.
+
+| | Until the last node had the bytes, s | Tests of `SendPace` that pass, of 8 |
+|---|---|---|
+| As it is | 1.8, 1.2, 1.8 | 8 |
+| No pacing | 1.8, 1.4, 1.4 | |
+| A period with no acknowledgement changes nothing | 1.4, 2.7, 1.6 | 3 |
+| That, and every cut needs proof of a queue | 2.8, 1.6, 6.4 | 3 |
+
+**It showed nothing**: the worst of those 33 hosts withheld 41%, and the present rule did not crawl. Both of my rules made it worse, so the cause is inferred from the rates alone, and nothing is mended.
+I would next have a follower leave a source that brings far less than it lists, and then test against nodes whose whole network stalls for 20 to 100 ms at a time.
+
+## 180 x 3
+
+256 machines with 1,024 cores, laid out as in [the first table](where-the-time-goes.md): 90 for three lanes of 28 shards, 36 for the 96 wide shards, 21 routers, and 105 for 2,520 rankers. The build was that of the fifteen lanes, and the deadline 100 ms.
+No answer was wrong. **These hosts withheld 15 to 22%, twice as much as then, and no rate had 99% on time.** Even one ID sent to three replicas missed 1 to 3%. The prototype calls 31 machines here.
+
+| Requests/s | Probes of 6 s: % on time; on time a second | The quietest third | % refused | Dials/s | 30 s, with a delta and a lost machine | The prototype, twice for 5 s | 0.2.0, on the earlier hosts |
+|---|---|---|---|---|---|---|---|
+| 12,600 | 95.8; 12,000 | 99.8 | 1 | 4,300 | | | 98.8 |
+| 25,200 | 79.8; 20,100 | 92.4 | 10 | 5,200 | 85.5 | 93.2, 86.8 | 86.1 |
+| 31,500 | 78.5; 24,800 | 93.5 | 11 | 3,600 | | | 82.5 |
+| 37,800 | 60.8; 23,000 | 73.9 | 23 | 2,700 | 66.5 | 83.5, 76.5 | 45.4 |
+| 44,100 | 52.3; 23,100 | 61.6 | 31 | 1,800 | | | 10.7 |
+| 50,400 | 49.6; 25,000 | 61.4 | 33 | 1,800 | | | 36.5 |
+| 75,600 | 29.4; 22,200 | 36.5 | 53 | 2,300 | | | 27.8 |
+| 25,200 again | 85.4; 21,500 | 96.7 | 8 | 870 | | | |
+
+**The collapse is gone, and the rate is no higher.** Overload gives 22,000 to 25,000 a second, where 0.2.0 fell to 4,700. Dials fall as the load rises: they are mostly the idle links that each ranker earns to the 96 wide shards.
+Those came within the runs, since the warm-up lasts 2 s, and cost the rankers 0.27 of their 2.2 ms a request at 25,200/s.
+
+| In the full run at 25,200/s | Calls made | First reply | Half | 90% | Last | The limit |
+|---|---|---|---|---|---|---|
+| The typical request, ms | 0.14 | 4.6 | 7.7 | 21.6 | 39.6 | 1.8 by the kernel's round trip; 4.4 for one ID; 19 to 23 for the prototype |
+
+Machines computed for 10% of the time, were in the kernel for 28%, waited for 45%, and lost 18%. A request took 115 packets and 15 ms of their CPU, against 12 and 3.4 to 4.3 in whole lanes.
+**The tail is four fifths of a typical request.** With 29 calls, and a router's 20 behind one of them, nearly every request meets a stalling host. The worst quarter of the nodes' and routers' machines was last in 64% of the misses.
+What stands in the way is the number of calls, which the memory rule fixes. The prototype fails the same way, with no router.
