@@ -114,7 +114,7 @@ By the rule for one machine every run is void, since hosts withheld 6 to 10% of 
 
 | At 250,000/s | Measured | The limit | How that was counted |
 |---|---|---|---|
-| On time a second | 237,900 | 240,900 | The prototype, half a minute later, with no delta or lost machine |
+| On time a second | 237,900 | 240,900 | The prototype, within a minute, with no delta or lost machine |
 | The typical request, ms | 9.5; 4.8 at 25,200/s | 1.4; 3.3 | The kernel's least round trip, a gather and the cipher; and one ID sent to three replicas meanwhile |
 | Sheaf's own CPU a request, ms | 1.09 | 0.37 | A gather, five calls over loopback, the cipher twice and a copy. The prototype took 1.13. |
 | The machines' CPU a request, ms | 3.35 | 3.28 | The prototype |
@@ -128,7 +128,7 @@ By the rule for one machine every run is void, since hosts withheld 6 to 10% of 
 
 | A delta of 65 MB, s: half; 90%; the last | The writer is done | Nodes have the bytes | Nodes have the version | Rankers do | The bytes need |
 |---|---|---|---|---|---|
-| 25,200/s | 1.3 | 1.9; 2.9; **8.5** | 8.6; 8.9; 9.0 | 9.8; 10.0; 11.8 | 0.4, for the writer's three copies and four hops at 640 MB/s |
+| 25,200/s | 1.3 | 1.9; 2.9; **8.5** | 8.6; 8.9; 9.0 | 9.8; 10.0; 11.8 | 0.5, for the writer's three copies and four hops at 640 MB/s |
 | 125,000/s | 1.4 | 2.1; 2.7; **11.0** | 11.1; 11.3; 11.5 | 12.4; 12.4; 13.1 | |
 | 250,000/s | 1.5 | 2.0; 4.5; **11.5** | 11.8; 12.0; 12.0 | 13.0; 13.1; 13.4 | |
 
@@ -153,7 +153,7 @@ That quarter of the nodes was last in 29 to 33%, so steering leaves them little 
 
 ### Why a delta is late
 
-Nine nodes in ten had its bytes in 3 to 5 s, and the last few needed 8 to 11. I read six of those second by second. Three were on hosts that withheld 35 to 60%, and two were healthy, with a stalling source as the likely cause.
+Nine nodes in ten had its bytes in 3 to 5 s, and the last few needed 8 to 11. I read five of those second by second. Three were on hosts that withheld 35 to 60%, and two were healthy, with a stalling source as the likely cause.
 Most of the time they took **260 to 520 KB in a second, or nothing: the floor of [`SendPace`](bugs/uploads-crowd-out-lookups.md) is 256 KiB/s.** After 7 to 9 s they sped up, which is about the two lulls in which it learns that a delay is not its own.
 So this looks like its known gap with jitter. On one machine that gap costs a writer time, but among 210 followers some always meet it, and the publish waits for them.
 
@@ -196,5 +196,5 @@ Those came within the runs, since the warm-up lasts 2 s, and cost the rankers 0.
 | The typical request, ms | 0.14 | 4.6 | 7.7 | 21.6 | 39.6 | 1.8 by the kernel's round trip; 4.4 for one ID; 19 to 23 for the prototype |
 
 Machines computed for 10% of the time, were in the kernel for 28%, waited for 45%, and lost 18%. A request took 115 packets and 15 ms of their CPU, against 12 and 3.4 to 4.3 in whole lanes.
-**The tail is four fifths of a typical request.** With 29 calls, and a router's 20 behind one of them, nearly every request meets a stalling host. The worst quarter of the nodes' and routers' machines was last in 64% of the misses.
+**A typical request spends four fifths of its time on the second half of its replies.** With 29 calls, and a router's 20 behind one of them, nearly every request meets a stalling host. The worst quarter of the nodes' and routers' machines was last in 64% of the misses.
 What stands in the way is the number of calls, which the memory rule fixes. The prototype fails the same way, with no router.

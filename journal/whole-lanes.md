@@ -61,4 +61,4 @@ taken back the same five fail again. Neither the product nor the check changed.
 - Homes are drawn at random, so the busiest of 15 lanes had a fifth more work than the mean. Readers leave it only once it is overloaded, and its latency rises before that.
 - A silent lane costs its readers 250 ms.
 - With calls of 2.2 ms, a run at 90% of the peak had only 84% on time. We did not trace whether lanes or the servers' shares were the cause.
-- None of this has run on separate machines.
+- Of all this, only steady load, lost machines and a lost zone [have run on separate machines](whole-lanes-on-separate-machines.md). No whole lane was lost there.
