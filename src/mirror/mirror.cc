@@ -133,7 +133,10 @@ Result<bool> Mirror::Step() {
       GiveUp(draft);
     return written;
   }
-  SHEAF_TRY(copy_->control().Commit({.draft = draft, .wait_for_routers = false}));
+  const Status committed = copy_->control().Commit({.draft = draft, .wait_for_routers = false}).status();
+  // A new leader may lack a part that the last had yet to save. The next step writes it again.
+  if (committed.code() == Code::kInvalidArgument) return Status(Code::kConflict, committed.message());
+  SHEAF_TRY(committed);
   last_target_ = job.target;
   return false;
 }
