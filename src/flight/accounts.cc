@@ -109,7 +109,11 @@ Reason ReasonForCaller(const Flight& flight, const Call& call, Code code, Time n
     return !contact.is_open || flight.context().contacts.Lacks(peer, now) ||
            (contact.IsStalled(now) && contact.Silence(now) >= (now - flight.started()) / 2);
   });
-  return code == Code::kDeadlineExceeded && others_answer && is_silent ? kShardIsSilent : Reason::kNone;
+  // No queue is so long, whatever else its nodes answer. The caller's other lookups must not fail with this
+  // one.
+  const bool is_hung = now - flight.started() >= 8 * tuning::kSilence;
+  return code == Code::kDeadlineExceeded && others_answer && (is_silent || is_hung) ? kShardIsSilent
+                                                                                    : Reason::kNone;
 }
 
 }  // namespace

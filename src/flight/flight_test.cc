@@ -92,6 +92,19 @@ TEST_F(FlightTest, ARouterSaysThatAShardIsSilentOnlyIfItsNodesHaveSaidNothingWhi
   EXPECT_EQ(reason_after(answer_a_probe_too), Reason::kNone);
 }
 
+TEST_F(FlightTest, OrIfTheyHaveAnsweredOnlyProbesForSeconds) {
+  in_router_ = true;
+  Begin(LookupPath::kDirect);
+  const Asked& asked = Relay100Ids({.deadline = 3s});
+  for (Go(); !asked.answer; Wait(1ms)) {
+    std::erase_if(sent_, [](const Sent& sent) { return HeaderOf(sent).shard == 0; });
+    AnswerAll();
+    AnswerProbes();
+  }
+  EXPECT_EQ(asked.code(), Code::kDeadlineExceeded);
+  EXPECT_EQ(asked.answer->status().reason(), kShardIsSilent);
+}
+
 // Or its callers would take that for overload, and hold lookups back that the nodes could answer.
 TEST_F(FlightTest, ItSaysSoThoughAReplicaWithoutTheRowsKeepsRefusing) {
   in_router_ = true;
