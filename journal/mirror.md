@@ -91,6 +91,18 @@ TCP carried 1.03 times the changed rows' bytes, both ways, of which the IDs are 
 
 On eight cores at a load of about 100, a whole copy reached 10% of the link and the lag was 5 s. The source itself then took only 0.65 deltas a second.
 
+## The outside record
+
+`tests/checker/mirrors.py --seed 1 --rounds 60` kills, pauses and cuts off two followers and both clusters, whole or in part, beside deltas, rebuilds, rollbacks and erasures. Its source retires versions after a second.
+Neither run broke a promise, and the copy caught up whenever it was awaited. A run between them ended early, since I rebuilt its program under it.
+
+| Versions that mirrors may keep | Published; seen on the copy | Answers | Attempts that met a retired version | Catch-ups by checksums |
+|---|---|---|---|---|
+| 8 | 446; 205 | 42,880 | 12 | 7 |
+| 24, and the newest while idle | 463; 250 | 43,838 | 1 | 1 |
+
+The two changes were not measured apart. The record has no wiped disk, restore or accepted loss: only unit tests show that a mirror then refuses.
+
 ## A floor in the source's terms
 
 | Option | Verdict |
