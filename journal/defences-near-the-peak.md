@@ -100,7 +100,7 @@ On sockets, six probes each from 12,000 to 13,000 showed no gain from hedging no
 ## The lookups that ended `unavailable`
 
 Up to three in a full run. Every router had stalled, so the hedge went to the shards, and the reader had yet to dial one of them. It then gave that as the cause, though it was still waiting for a router.
-They were misses in any case, and now end as `deadline_exceeded`.
+The same followed a router's wait for a silent shard. They were misses in any case, and in scripted tests now end as `deadline_exceeded`.
 
 ## The simulated case
 
@@ -115,3 +115,4 @@ With the first of these changes it was 99.98; 99.2%, with none refused, and the 
 - A hedge past stalled routers still makes a ranker dial the wide shards' other replicas: about 1,000 dials in a full run.
 - The simulated check of direct calls with lost packets passes by a small margin: 5 of 38 other seeds miss its p99.9, and 2 of 8 did before. All the live replicas of a shard have then lost a packet to one reader,
   which waits 200 ms for TCP and has no router. Each time costs about ten lookups, and the check allows twenty.
+- The finished rules have not run on sockets. Every figure here from sockets is from before the common beat, the later hedges among crowded replicas, and the mended cause.
