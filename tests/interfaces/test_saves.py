@@ -715,7 +715,10 @@ def test_nor_does_any_other_rerun(job: Job, how: str) -> None:
             job.write(f"{folder}/{table}", value, row_id, part=f"-{row_id}-of-2")
         assert not job.send(Send((folder,)), *flags)
 
-    rebuild("first", 99)
+    if "last one" in how:
+        rebuild("first", 99)
+    else:
+        job.rebuild()
     for number in range(2):
         for table in "tu":
             job.write(f"delta{number}/{table}", number)
