@@ -49,11 +49,19 @@ From Python at 2 x 3, at `-O1`, on eight cores at a load of 70 to 100, with rows
 |---|---|---|---|---|
 | A delta of 100 rows | 0.27; 0.39 | 0.26; 0.53 | 9; 14 | 9; 15 |
 | A delta of 100,000, while that searched the table for the whole list | 0.45; 0.49 | 0.89; 1.04 | 35; 49 | 103; 133 |
+| The same through its own IDs, in a later run | 0.26; 0.39 | 0.31; 0.43 | 52; 62 | 63; 65 |
 | A rebuild | 1.2; 1.4 | 1.7; 1.9 | 126; 164 | 231; 232 |
 | Erasing one ID, with the search of retained versions | 0.53; 0.81 | 1.4; 2.7 | 18; 32 | 82; 150 |
 
 So a delta now goes through its own IDs unless it is longer than the list. Rebuilds and erasures still look up every listed ID on every node, at about 70 ms a million, though only one shard can have it.
 Erasing a million IDs that all had rows took 1.6, 1.6 and 3.6 s, and 3 million more 8.9 s once. A rebuild of which five rows in six were erased took 11 s against 1.9, in other runs and not alternately; we did not trace that.
+
+## Checked
+
+- The simulation ran 890 seeds from 11,000,000, on builds of the last hour, with no wrong row. Three planted bugs were caught by 22, 1 and 4 of 105 seeds.
+  One seed, 11000629, did not heal, and is not mended. Before any version or erasure, `init` ran twice with etcd lost between, and a node was killed while it wrote. It then asks for an empty disk.
+- The outside checker made 14 erasures and lifts among 129 faults, with no network faults, and checked 25 million IDs. A shorter run had those too.
+- An upgrade was tried only among stand-in nodes. No real cluster had more than a few shards.
 
 ## Replaying deltas on a rebuild
 

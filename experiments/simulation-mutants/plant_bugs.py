@@ -11,7 +11,7 @@ import sys
 from pathlib import Path
 from typing import NamedTuple
 
-FIRST_SEEDS = 1, 1_000_000, 2_000_000, 3_000_000, 4_000_000, 5_000_000
+FIRST_SEEDS = 1, 1_000_000, 2_000_000, 3_000_000, 4_000_000, 5_000_000, 11_000_000
 ROUNDS = 0, 5, 20, 60, 120, 200  # how many seeds from each have been run, when it looks for a failure
 SCENARIOS = "tests/sim/sim_test", "src/control/control_test"
 JOBS = "6"
@@ -312,6 +312,24 @@ MUTANTS = [
         "src/store/loader.cc",
         "if (chain.empty() || other.front()",
         "if (!other.empty() || other.front()",
+    ),
+    Mutant(
+        "a table that has lacked some erased IDs is taken to lack them all",
+        "src/control/erasure_rules.cc",
+        "MarkOf(filter.erased)) == MarkOf(filter.erased);",
+        "MarkOf(filter.erased)) != 0;",
+    ),
+    Mutant(
+        "a diff that an erasure has overtaken is sealed on the current version",
+        "src/control/erasure_rules.cc",
+        "RecordOf(*source, name).digest != table.digest;",
+        "false;",
+    ),
+    Mutant(
+        "an open draft with its own erased IDs misses those that are erased meanwhile",
+        "src/control/erasure_rules.cc",
+        "if (list) Follow(before, after, *list);",
+        "",
     ),
 ]
 
