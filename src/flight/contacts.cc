@@ -139,7 +139,8 @@ void Contacts::NoteLapse(PeerId peer, Time now, bool straggles) {
   has_concern_ = true;
   if (std::exchange(contact.has_lapsed, true)) return;
   contact.probe_at = now + contact.probes.Next(random_);
-  if (!straggles) return;
+  // One with a queue is only busy, and readers that leave it cost shared processors more.
+  if (!straggles || contact.queue >= tuning::kShortQueue) return;
   contact.straggles = contact.Straggles(now) + 1;
   contact.straggled_at = now;
 }

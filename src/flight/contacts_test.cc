@@ -78,6 +78,11 @@ TEST_F(ContactsTest, OneThatStragglesAgainIsPassedOverForAWhileThoughItAnswersPr
   for (int i = 0; i < 100; ++i) ASSERT_EQ(Served(300us), 0);
   straggle();
   EXPECT_EQ(Served(300us), 0) << "the earlier ones are forgotten";
+
+  WaitAnsweringProbes(1min);
+  load_.advice.queue_us = 600;
+  for (int i = 0; i < 4; ++i) straggle();
+  EXPECT_EQ(Served(300us), 0) << "it has a queue, so it is only busy";
 }
 
 // As a router does that is cut off from the shard nodes.

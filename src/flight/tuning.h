@@ -30,6 +30,7 @@ inline constexpr Duration kQueueThatHalves = 10ms;
 // journal/whole-lanes-on-separate-machines.md.
 inline constexpr double kStragglesForgiven = 1.5;
 inline constexpr int kStraggleMemory = 32;  // calls
+inline constexpr Duration kShortQueue = 500us;
 inline constexpr Duration kStragglesHalveIn = 10s;
 inline constexpr double kLeastStraggles = 0.01;  // arithmetic on denormal numbers is slow
 // Routers that themselves take one part in so many of a call's time are passed by, for ever longer. They
