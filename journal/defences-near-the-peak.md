@@ -116,3 +116,4 @@ With the first of these changes it was 99.98; 99.2%, with none refused, and the 
 - The simulated check of direct calls with lost packets passes by a small margin: 5 of 38 other seeds miss its p99.9, and 2 of 8 did before. All the live replicas of a shard have then lost a packet to one reader,
   which waits 200 ms for TCP and has no router. Each time costs about ten lookups, and the check allows twenty.
 - The finished rules have not run on sockets. Every figure here from sockets is from before the common beat, the later hedges among crowded replicas, and the mended cause.
+- Simulated recovery from four times the peak has little margin: 0.7 to 1.0 s in five seeds each, with full links and with quieter rankers, where the check allows 1.
