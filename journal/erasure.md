@@ -54,7 +54,7 @@ From Python at 2 x 3, at `-O1`, on eight cores at a load of 70 to 100, with rows
 | Erasing one ID, with the search of retained versions | 0.53; 0.81 | 1.4; 2.7 | 18; 32 | 82; 150 |
 
 So a delta now goes through its own IDs unless it is longer than the list. Rebuilds and erasures still look up every listed ID on every node, at about 70 ms a million, though only one shard can have it.
-Erasing a million IDs that all had rows took 1.6, 1.6 and 3.6 s, and 3 million more 8.9 s once. A rebuild of which five rows in six were erased took 11 s against 1.9, in other runs and not alternately; we did not trace that.
+Erasing a million IDs that all had rows took 1.6, 1.6 and 3.6 s, and 3 million more 8.9 s once. A rebuild of which five rows in six were erased once took 11 s against 1.9, but not alternately, so we suspect the load. Timed alternately four times, it took 0.69 s against 0.65, and 367 ms of a node's CPU against 236.
 
 ## Checked
 
