@@ -24,7 +24,7 @@ constexpr Duration kWordLasts = 500ms;
 constexpr Duration kMetricsInterval = 1s;
 constexpr Duration kSampleInterval = 5s;  // so that `status` can say when a rebalance would pay
 constexpr Duration kSampleTimeout = 500ms;
-constexpr Duration kHurryInterval = 20ms;
+constexpr Duration kHurryInterval = 10ms;
 constexpr Duration kRouterTimeout = 2s;
 constexpr Duration kNoticeInterval = 3s;
 constexpr Duration kRollInterval = 1s;
@@ -255,7 +255,7 @@ void ControllerService::Handle(uint16_t type, const Bytes& payload, const Respon
 }
 
 void ControllerService::ScheduleTick() {
-  const Duration idle = hurried_.empty() ? Leader::kTickInterval : kHurryInterval;
+  const Duration idle = routers_lag_ ? kHurryInterval : Leader::kTickInterval;
   loop_.Cancel(timer_);
   timer_ = loop_.At(last_tick_ + (leader_->busy() ? kShortestTick : idle), [this] { Tick(); });
 }
@@ -264,7 +264,10 @@ void ControllerService::Tick() {
   const Time began = LeaseNow();
   leader_->SetLeaseEnd(leadership_->lease_end());
   leader_->Tick(Now(), UnixSeconds());
-  if (auto write = leader_->TakeWrite()) leadership_->Save(*std::move(write));
+  if (auto write = leader_->TakeWrite()) {
+    if (write->catalog) published_ = write->catalog->stamp.published;
+    leadership_->Save(*std::move(write));
+  }
   SetFounding({.founding = leader_->founding(), .ancestors = leader_->ancestors()});
   security_.identity().SetLeaseEnd(leader_->Vouches() ? began + kWordLasts : Time::min());
   last_tick_ = Now();
@@ -285,7 +288,9 @@ void ControllerService::Tick() {
 
 void ControllerService::HurryRouters() {
   last_hurry_ = last_tick_;
-  for (const NodeInfo& router : leader_->LaggingRouters()) {
+  const std::vector<NodeInfo> lagging = leader_->LaggingRouters();
+  routers_lag_ = !lagging.empty();
+  for (const NodeInfo& router : lagging) {
     if (!hurried_.insert(router.name).second) continue;
     const auto done = [this, name = router.name](const Result<RouterState>& state) {
       hurried_.erase(name);
@@ -293,7 +298,8 @@ void ControllerService::HurryRouters() {
       leader_->OnRouterState(name, state.ok() ? std::optional(*state) : std::nullopt);
       ScheduleTick();
     };
-    routers_.CallMessage<RouterState>(router.address, kGetRouterState, Empty(), kRouterTimeout, done);
+    routers_.CallMessage<RouterState>(router.address, kGetRouterState, GetRouterState{published_},
+                                      kRouterTimeout, done);
   }
 }
 

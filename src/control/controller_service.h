@@ -67,6 +67,8 @@ class ControllerService {
   EventLoop::Timer timer_;
   Time last_tick_;
   Time last_metrics_;
+  bool routers_lag_ = false;
+  uint64_t published_ = 0;  // by its last save
   Time last_hurry_;
   Time last_sample_;
   Time last_notice_;

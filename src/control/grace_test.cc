@@ -10,10 +10,12 @@ BeginDraft Replace(const std::string& key) { return TestCluster::Replace(key, {"
 class GraceTest : public testing::Test {
  protected:
   // The moments that the nodes are told of with the version, in ms from when the first hears. -1 for none.
-  std::set<int64_t> MomentsOf(const BeginDraft& request) {
+  std::set<int64_t> MomentsOf(const BeginDraft& request, uint64_t rows = 1) {
     cluster_.Run(2s);
     const uint64_t number = cluster_.Saved().next_number;
-    cluster_.RunUntilProposed(*cluster_.Write(request));
+    const DraftRef draft{cluster_.Call<DraftStatus>(kBeginDraft, request)->id, request.key, request.model};
+    EXPECT_TRUE(cluster_.Call<DraftStatus>(kFinishPart, FinishPart{draft, 0, {{1, number}, rows}}).ok());
+    cluster_.RunUntilProposed(draft);
     std::set<std::string> told;
     std::set<int64_t> moments;
     Time first = kNever;
@@ -41,6 +43,18 @@ TEST_F(GraceTest, EveryNodeIsToldOneMomentThoughOnlyOneHasClients) {
   clients_of_one_node_ = 1;
   EXPECT_THAT(MomentsOf(Replace("one")),
               testing::ElementsAre(testing::AllOf(testing::Gt(400), testing::Lt(500))));
+}
+
+TEST_F(GraceTest, ASmallDeltasIsShortAndWaitsForNoRoutersCache) {
+  clients_of_one_node_ = 50;
+  EXPECT_EQ(MomentsOf(Replace("first")), none_);
+  const auto delta = [](const std::string& key) {
+    return BeginDraft{.key = key, .tables = {{"a", ChangeKind::kPatch}}};
+  };
+  EXPECT_THAT(MomentsOf(delta("large"), 1'000'000), testing::ElementsAre(testing::Gt(1400)));
+  cluster_.router_version = cluster_.router_filled = 2;
+  EXPECT_THAT(MomentsOf(delta("small"), 100'000),
+              testing::Each(testing::AllOf(testing::Gt(100), testing::Lt(200))));
 }
 
 TEST_F(GraceTest, ThereIsNoneForAVersionThatNoClientWillSwitchTo) {

@@ -5,19 +5,38 @@
 
 #include "base/hash.h"
 #include "control/absence.h"
+#include "control/grace.h"
 
 namespace sheaf {
 namespace {
 
-// A lookup waits for the slowest of its nodes, and nodes may share machines, disks and links. So while the
-// cluster is being read, they take a catalog in turns (journal/tracing-a-cut-over.md).
-constexpr Duration kCatalogTurn = 2ms;
-constexpr Duration kLongestCatalogRound = 400ms;
+constexpr size_t kMostSkippedSaves = 16;
 
-// Each node has its own moment in every kHeartbeatHold, or a catalog would leave them all beating in step.
-Time NextTurn(const std::string& node, Time now) {
-  const Duration offset(Checksum(node) % kHeartbeatHold.count());
-  return now + kHeartbeatHold - ((now.time_since_epoch() + offset) % kHeartbeatHold);
+// Each node has its own moment in every period. Otherwise a catalog would leave them all beating in step.
+Time NextTurn(const std::string& node, Time now, Duration period) {
+  if (period == Duration()) return now;
+  const Duration offset(Checksum(node) % period.count());
+  return now + period - ((now.time_since_epoch() + offset) % period);
+}
+
+bool HasSmallDelta(const Catalog& catalog) {
+  return std::ranges::any_of(catalog.drafts,
+                             [&](const auto& draft) { return RowsOfSmallDelta(catalog, draft).has_value(); });
+}
+
+// Whether the save only retired a version, or recorded that a small delta is uploaded and awaits its seal.
+bool IsUnawaited(const Catalog& before, const Catalog& saved) {
+  bool has_changed = saved.versions.size() < before.versions.size();
+  const auto is_as_it_was = [&](const DraftRecord& was, const DraftRecord& is) {
+    has_changed |= was.parts.size() < is.parts.size() || was.commit_requested != is.commit_requested;
+    return was.id == is.id && was.state == is.state && was.holders == is.holders &&
+           RowsOfSmallDelta(saved, is) &&
+           (!was.candidate || !is.candidate ||
+            (was.candidate->manifest == is.candidate->manifest &&
+             was.candidate->holders == is.candidate->holders));
+  };
+  return saved.removals == before.removals && std::ranges::equal(before.drafts, saved.drafts, is_as_it_was) &&
+         has_changed;
 }
 
 }  // namespace
@@ -47,7 +66,7 @@ Status Heartbeats::OnHeartbeat(Heartbeat heartbeat, const Leader::Reply& reply) 
     reply(Encode(nothing_new));
     return {};
   }
-  const HeldHeartbeat held{reply, term_.now(), NextTurn(name, term_.now())};
+  HeldHeartbeat held{reply, term_.now(), NextTurn(name, term_.now(), kHeartbeatHold)};
   if (!TryAnswer(name, held)) heartbeats_.emplace(name, held);
   state_.busy =
       state_.busy || !proof_.held() || proof_.saving() || !calls_.empty() || !term_.catalog.drafts.empty();
@@ -66,7 +85,8 @@ Status Heartbeats::OnRouterHeartbeat(RouterHeartbeat heartbeat, const Leader::Re
 }
 
 void Heartbeats::AnswerDue() {
-  std::erase_if(heartbeats_, [&](const auto& held) { return TryAnswer(held.first, held.second); });
+  for (auto held = heartbeats_.begin(); held != heartbeats_.end();)
+    held = TryAnswer(held->first, held->second) ? heartbeats_.erase(held) : std::next(held);
 }
 
 void Heartbeats::AnswerAll() {
@@ -79,17 +99,16 @@ void Heartbeats::AbandonAll(const std::string& why) {
 }
 
 void Heartbeats::OnSaved() {
-  round_began_ = term_.now();
-  round_ = std::min(kLongestCatalogRound,
-                    kCatalogTurn * (term_.fleet.IsBeingRead() ? std::ssize(term_.fleet.nodes()) : 0));
   const std::shared_ptr<const Catalog> before = std::exchange(last_saved_, term_.saved);
-  const bool retired = before && before->drafts.empty() && last_saved_->drafts.empty() &&
-                       last_saved_->versions.size() < before->versions.size() &&
-                       last_saved_->removals == before->removals;
-  before_retirement_ = retired ? std::optional(before->stamp) : std::nullopt;
+  round_ = CatalogRound(term_, HasSmallDelta(*last_saved_) || (before && HasSmallDelta(*before)));
+  if (before && IsUnawaited(*before, *last_saved_) && nearly_last_.size() < kMostSkippedSaves) {
+    nearly_last_.push_back(before->stamp);
+  } else {
+    nearly_last_.clear();
+  }
 }
 
-bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
+bool Heartbeats::TryAnswer(const std::string& name, HeldHeartbeat& held) {
   if (state_.MayBeOutwaited()) {
     term_.fleet.OnAnswered(name);
     held.reply(Status(Code::kNotLeader, kLeaseInDoubt));
@@ -109,7 +128,9 @@ bool Heartbeats::TryAnswer(const std::string& name, const HeldHeartbeat& held) {
       const bool is_behind = term_.in_force && !term_.in_force->just_restored &&
                              MayReplace(*term_.in_force, report->known, name) && !proof_.IsDisputed();
       if (!instructed && term_.now() < held.until && (!is_behind || CanWait(report->known))) return false;
-      if (!instructed && term_.now() < std::min(held.until, TurnInRound(name))) {
+      // A later save does not put it off, or a stream of them would starve the nodes whose turns come last.
+      if (!held.turn) held.turn = NextTurn(name, term_.now(), round_);
+      if (!instructed && term_.now() < std::min(held.until, *held.turn)) {
         state_.busy = true;
         return false;
       }
@@ -139,11 +160,7 @@ bool Heartbeats::CanWait(const CatalogStamp& known) const {
   const bool is_publishing =
       proof_.saving() && term_.catalog.stamp.published > term_.in_force->stamp.published;
   return known.published == term_.in_force->stamp.published &&
-         (is_publishing || (term_.in_force == last_saved_ && known == before_retirement_));
-}
-
-Time Heartbeats::TurnInRound(const std::string& node) const {
-  return round_began_ + Duration(Checksum(node) % (round_.count() + 1));
+         (is_publishing || (term_.in_force == last_saved_ && std::ranges::count(nearly_last_, known) > 0));
 }
 
 std::vector<std::string> Heartbeats::ControllerAddresses() const {

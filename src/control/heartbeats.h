@@ -32,14 +32,14 @@ class Heartbeats {
     Leader::Reply reply;
     Time since;
     Time until;
+    std::optional<Time> turn;  // to take a catalog, once there is one that it needs
   };
 
-  bool TryAnswer(const std::string& name, const HeldHeartbeat& held);
+  bool TryAnswer(const std::string& name, HeldHeartbeat& held);
   void Release(const HeldHeartbeat& held, HeartbeatReply answer) const;
   // Whether a node that knows an older catalog can do without this one until its heartbeat is due: the one
   // that publishes a version is about to follow, or nobody waits for it.
   bool CanWait(const CatalogStamp& known) const;
-  Time TurnInRound(const std::string& node) const;
   std::vector<std::string> ControllerAddresses() const;
 
   LeaderState& state_;
@@ -48,10 +48,9 @@ class Heartbeats {
   const WaitingCalls& calls_;
   CatalogFeed feed_;
   std::map<std::string, HeldHeartbeat> heartbeats_;
-  Time round_began_;  // of turns to take the catalog in force
-  Duration round_{};
+  Duration round_{};  // of turns to take the catalog in force
   std::shared_ptr<const Catalog> last_saved_;
-  std::optional<CatalogStamp> before_retirement_;  // if the last save retired a version, with no draft open
+  std::vector<CatalogStamp> nearly_last_;  // of the catalogs after which no save was one that anybody awaits
 };
 
 }  // namespace sheaf

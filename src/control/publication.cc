@@ -7,7 +7,6 @@
 #include "control/admission.h"
 #include "control/candidate.h"
 #include "control/erasure_rules.h"
-#include "control/grace.h"
 #include "control/history.h"
 #include "control/holders.h"
 #include "control/input_records.h"
@@ -31,6 +30,7 @@ constexpr size_t kMostPartsNamed = 10;
 constexpr Duration kReservationGrace = 3s;
 // For readers to let go of a retired version, and its nodes to free its rows.
 constexpr Duration kFreeingTime = 1s;
+constexpr Duration kLongestTurn = 1s;
 constexpr Duration kSenderlessLimit = 10s;
 constexpr Duration kRebalanceLimit = 1h;
 constexpr Duration kErasureLimit = 2min;
@@ -293,8 +293,11 @@ Result<std::optional<DraftStatus>> Publication::Cancel(const CancelDraft& reques
 void Publication::NoteCurrent() {
   if (!term_.saved) return;
   const uint64_t before = warming_.current();
-  warming_.Update(term_.saved->stamp.published, term_.fleet.FilledByLargeCaches(), term_.now());
-  if (const Duration grace = ChooseGrace(term_, before, warming_.current()); grace > 0s)
+  // Routers prepare for a small delta in its grace, as clients do.
+  std::optional<uint64_t> filled = term_.fleet.FilledByLargeCaches();
+  if (filled) filled = graces_.SkipSmallDeltas(*term_.saved, std::max(*filled, before));
+  warming_.Update(term_.saved->stamp.published, filled, term_.now());
+  if (const Duration grace = graces_.Choose(term_, before, warming_.current()); grace > 0s)
     cut_overs_.Hear({{before + 1, grace / 1us}}, term_.now());
   if (warming_.current() > overdue_) current_since_.try_emplace(warming_.current(), term_.now());
 }
@@ -327,7 +330,8 @@ Status Publication::AdvanceWriting(DraftRecord& draft) {
   SHEAF_TRY(Compose(term_.catalog, draft));
   SHEAF_TRY(CheckReservations(draft));
   if (draft.commit_requested && MakesNoVersion(term_, draft)) return EraseWithoutVersion(draft);
-  if (draft.commit_requested && draft.parts.size() == draft.part_count) return StartSealing(draft);
+  if (draft.commit_requested && draft.parts.size() == draft.part_count)
+    return WaitsInLine(draft) ? Status() : StartSealing(draft);
   if (!draft.commit_requested && term_.now() - progress.touched > draft.idle_timeout) {
     return Error(Code::kCancelled, "the draft was abandoned: no writer was heard from for ",
                  Seconds(draft.idle_timeout), " s");
@@ -435,7 +439,19 @@ Status Publication::AssignSenders(DraftRecord& draft) {
   return term_.now() - *progress.senderless_since < kSenderlessLimit ? Status() : senderless;
 }
 
+// Of two deltas that are sealed on one base, the second must be sealed again, and meanwhile holds up the
+// first on every node. So they go one by one, oldest first. But one that is slow, and may be stuck, is not
+// awaited.
+bool Publication::WaitsInLine(const DraftRecord& draft) {
+  if (!IsFreeDelta(term_.catalog, draft) || draft.hold) return false;
+  return std::ranges::any_of(term_.catalog.drafts, [&](const DraftRecord& other) {
+    return other.candidate && other.model == draft.model && !other.hold &&
+           IsFreeDelta(term_.catalog, other) && term_.now() < ProgressOf(other).sealing_since + kLongestTurn;
+  });
+}
+
 Status Publication::StartSealing(DraftRecord& draft) {
+  ProgressOf(draft).sealing_since = term_.now();
   const Catalog& catalog = term_.catalog;
   SHEAF_ASSIGN(Composition composed, Compose(catalog, draft));
   VersionRecord& candidate = composed.version;
@@ -587,6 +603,7 @@ void Publication::Publish(DraftRecord& draft) {
   version.published_unix_s = term_.unix_s;
   const uint64_t number = version.manifest.number;
   catalog.stamp.published = number;
+  graces_.OnPublished(catalog, draft, number);
   std::erase_if(fully_copied_, [&](uint64_t each) { return catalog.FindVersion(each) == nullptr; });
   if (draft.min_copies == 2 || DescribeMissingCopies(term_, number).empty()) fully_copied_.insert(number);
   if (draft.kind == DraftKind::kRebalance || (draft.sets_shards && !draft.hold))

@@ -10,6 +10,7 @@
 
 #include "control/cache_warming.h"
 #include "control/durability.h"
+#include "control/grace.h"
 #include "control/lane_change.h"
 #include "control/term.h"
 #include "protocol/draft_messages.h"
@@ -68,6 +69,7 @@ class Publication {
     StragglerWait for_reservations;
     std::optional<Time> room_made_at;  // unless the holders have tried again since
     std::optional<LaneTurns> turns;    // for a lane change
+    Time sealing_since;                // of its candidate, if this leader made that
   };
 
   Progress& ProgressOf(const DraftRecord& draft);
@@ -81,6 +83,7 @@ class Publication {
   Status CheckReservations(DraftRecord& draft);
   bool AwaitsRoom(DraftRecord& draft);
   Status AssignSenders(DraftRecord& draft);
+  bool WaitsInLine(const DraftRecord& draft);
   Status StartSealing(DraftRecord& draft);
   Status AdvanceCandidate(DraftRecord& draft);
   Status AdvanceLaneChange(DraftRecord& draft, bool is_durable);
@@ -116,6 +119,7 @@ class Publication {
   Time older_terms_end_;
   LaneTrimmer trimmer_;
   CacheWarming warming_;
+  Graces graces_;
   CutOverPlan cut_overs_;
 };
 

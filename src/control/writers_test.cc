@@ -47,6 +47,15 @@ class Writers : public testing::Test, public TestCluster {
   int keys_ = 0;
 };
 
+TEST_F(Writers, DeltasThatCommitTogetherAreEachSealedOnceOldestFirst) {
+  std::vector<DraftRef> drafts(8);
+  for (DraftRef& draft : drafts) draft = *Write(Delta(Cat("writer ", keys_)));
+  const int64_t sealed_before = nodes.at("s0r0").copies_made;
+  for (const DraftRef& draft : drafts) Send(kCommitDraft, CommitDraft{.draft = draft});
+  for (size_t i = 0; i < drafts.size(); ++i) EXPECT_THAT(Commit(drafts[i]), IsVersion(4 + i));
+  EXPECT_EQ(nodes.at("s0r0").copies_made - sealed_before, 8);
+}
+
 TEST_F(Writers, EachNamesABaseOnceAfterARollback) {
   ASSERT_THAT(Publish(Rollback("back", 2)), IsVersion(4));
   ExpectEachToNameABaseOnce();

@@ -45,6 +45,7 @@ class VersionNews {
   std::atomic<uint64_t> required_ = 0;
   std::atomic<uint32_t> grace_ms_ = 0;
   Time due_ = kNever;
+  uint64_t has_long_grace_ = 0;  // a version
 };
 
 }  // namespace sheaf

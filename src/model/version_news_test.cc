@@ -39,6 +39,19 @@ TEST_F(VersionNewsTest, AServerTellsAtOnceAndRequiresEachVersionAfterItsOwnMomen
   EXPECT_EQ(news_.due(), kNever);
 }
 
+TEST_F(VersionNewsTest, AShortGraceHasLittleSlackButPassesNoEarlierVersion) {
+  VersionNews last(/*turn=*/1);
+  plan_.Hear({{2, 100'000}}, kStart);
+  plan_.Hear({{3, 1'000'000}, {4, 400'000}}, kStart);
+  last.Update(4, plan_, kStart);
+  EXPECT_EQ(last.due(), kStart + 100ms + 175ms);
+  last.Update(4, plan_, last.due());
+  EXPECT_EQ(last.required(), 2);
+  EXPECT_EQ(last.due(), kStart + 1s + CutOverPlan::kMostSlack);
+  last.Update(4, plan_, last.due());
+  EXPECT_EQ(last.required(), 4);
+}
+
 TEST_F(VersionNewsTest, AnOverdueVersionGetsNoGrace) {
   plan_.Hear({{2, 1'000'000}}, kStart);
   news_.Update(1, plan_, kStart, /*overdue=*/2);

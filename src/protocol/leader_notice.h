@@ -30,4 +30,10 @@ struct LeaderNotice {
   SHEAF_FIELDS(address, witnesses)
 };
 
+// The request of kGetRouterState, which a level 4 leader leaves empty.
+struct GetRouterState {
+  uint64_t published = 0;
+  SHEAF_FIELDS(published)
+};
+
 }  // namespace sheaf

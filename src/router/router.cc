@@ -61,10 +61,14 @@ Router::Router(std::unique_ptr<ServedModels> models, const Security& security)
         Result<Bytes> reply = allowed.ok() ? models_->AnswerView(request) : allowed;
         responder.Finish(std::move(reply));
       });
-  server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes&, const Responder& responder) {
-    models_->ForEach([](ServedModel& model) {
-      // The leader asks all through a grace, in which the router has what it waits for.
-      if (model.news.required() == model.news.newest()) model.engine.directory().Refresh();
+  server_->Handle(kGetRouterState, kAnyRight, [this](const Bytes& request, const Responder& responder) {
+    const Result<GetRouterState> asked = Decode<GetRouterState>(request);
+    models_->ForEach([published = asked.ok() ? asked->published : 0](ServedModel& model) {
+      // The leader asks all through a grace, in which the router has what it waits for, unless another
+      // version has followed.
+      const std::shared_ptr<const View> view = model.engine.directory().view();
+      if (model.news.required() == model.news.newest() || (view && view->published < published))
+        model.engine.directory().Refresh();
     });
     RouterState state = UpdateLease();
     state.process = process_;

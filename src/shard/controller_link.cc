@@ -223,7 +223,11 @@ void ControllerLink::OnReply(uint64_t sequence, const Uid& cluster, Time sent_at
   awaited_founding_ = reply.awaited_founding;
   fruitful = std::exchange(session_, reply.session) != reply.session || fruitful;
 
-  if (fruitful || (sequence == sequence_ && took >= kFruitlessInterval)) {
+  // One such answer is only the node's turn, soon after an early heartbeat. Were it to pause, the leader
+  // could not tell it of the next step of a publish.
+  if (fruitful || sequence == sequence_)
+    fruitless_ = fruitful || took >= kFruitlessInterval ? 0 : fruitless_ + 1;
+  if (fruitful || (sequence == sequence_ && fruitless_ <= 1)) {
     Send();
   } else if (sequence == sequence_) {
     SendAfter(kFruitlessInterval - took);

@@ -124,6 +124,7 @@ class ControllerLink {
   bool catching_up_ = true;
   bool has_left_ = false;
   bool nudged_ = false;
+  uint64_t fruitless_ = 0;  // quick answers in a row
   bool backing_off_ = false;
   std::optional<Time> heard_at_;
   std::optional<Time> proven_at_;

@@ -20,6 +20,7 @@ constexpr Duration kSearchInterval = 50ms;
 constexpr Duration kRefreshInterval = 10ms;
 constexpr Duration kClientRefreshInterval = 250ms;  // thousands may meet the same slow shard
 constexpr Duration kWaitForFavourite = 100ms;
+constexpr int kTriesAtFavourite = 4;
 constexpr Duration kWaitForStragglers = 200ms;
 constexpr Duration kWaitForSecondOpinion = 1s;
 constexpr Duration kFindInterval = 2s;
@@ -180,7 +181,9 @@ void Directory::FetchFrom(const std::string& address) {
 // Preparing for a version costs as much as several lookups, so each client takes its own moment in the grace.
 void Directory::OnNewer(const std::string& address, Duration grace) {
   if (fetch_wanted_.load(std::memory_order_relaxed) || fetch_wanted_.exchange(true)) return;
-  const Duration spare = std::min(grace, CutOverPlan::kLongestGrace) - CutOverPlan::kTimeToPrepare;
+  const Duration spare = grace < CutOverPlan::kTimeToPrepare
+                             ? grace / 2
+                             : std::min(grace, CutOverPlan::kLongestGrace) - CutOverPlan::kTimeToPrepare;
   io_->Post([this, address, spare] {
     const Duration delay(in_router_ || spare <= 0s ? 0 : random_.Below(spare.count()));
     io_->After(delay, std::bind_front(&Directory::Fetch, this, address, view_));
@@ -188,8 +191,13 @@ void Directory::OnNewer(const std::string& address, Duration grace) {
 }
 
 void Directory::Fetch(const std::string& teller, const std::shared_ptr<const View>& known) {
-  // The favourite is connected already, and is nearly always as new.
-  if (view_ == known) Ask(in_router_ || favourite_.empty() ? teller : favourite_);
+  // The favourite is connected already, and is nearly always as new, or will be in a moment.
+  const auto ask = [this, teller, known] {
+    view_ == known ? Ask(in_router_ || favourite_.empty() ? teller : favourite_) : fetch_wanted_.store(false);
+  };
+  ask();
+  for (int again = 1; !in_router_ && again < kTriesAtFavourite; ++again)
+    io_->After(kWaitForFavourite * again / kTriesAtFavourite, ask);
   io_->After(in_router_ ? kRefreshInterval : kWaitForFavourite, [this, teller, known] {
     if (view_ == known) Ask(teller);
     fetch_wanted_ = false;
