@@ -19,7 +19,8 @@ constexpr Duration kTurnOfAClient = 40ms;
 // For a small delta (journal/a-short-grace.md): for a reader to hear of it, and make a few round trips; for
 // each reader's turn at that; and for each row, of which a cache may have some.
 constexpr Duration kTimeToFollow = 70ms;
-constexpr Duration kShortTurnOfAClient = 1ms;
+constexpr Duration kShortTurnOfAClient = 2ms;
+constexpr Duration kLongestShortTurns = 300ms;
 constexpr Duration kTimeForARow = 400ns;
 // The rest is for shards that have more than their share.
 constexpr uint64_t kMostSmallRows = ChangedKeys::kMost / 2;
@@ -27,7 +28,8 @@ constexpr uint64_t kMostSmallRows = ChangedKeys::kMost / 2;
 }  // namespace
 
 std::optional<uint64_t> RowsOfSmallDelta(const Catalog& catalog, const DraftRecord& draft) {
-  if (!catalog.IsUpgraded() || draft.kind != DraftKind::kPublish || draft.hold) return std::nullopt;
+  if (!catalog.IsUpgraded() || draft.kind != DraftKind::kPublish || draft.hold || draft.tables.empty())
+    return std::nullopt;
   uint64_t declared = 0;
   for (const DraftTable& table : draft.tables) {
     if (table.change != ChangeKind::kPatch) return std::nullopt;
@@ -76,7 +78,8 @@ Duration Graces::Choose(const Term& term, uint64_t before, uint64_t current) {
   if (clients == 0) return {};
   if (!is_small || rows > ChangedKeys::kMost)
     return std::min(CutOverPlan::kTimeToPrepare + (kTurnOfAClient * clients), CutOverPlan::kLongestGrace);
-  return CatalogRound(term, /*for_small_delta=*/true) + kTimeToFollow + (kShortTurnOfAClient * clients) +
+  return CatalogRound(term, /*for_small_delta=*/true) + kTimeToFollow +
+         std::min(kShortTurnOfAClient * clients, kLongestShortTurns) +
          (kTimeForARow * static_cast<int64_t>(rows));
 }
 

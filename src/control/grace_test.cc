@@ -54,7 +54,7 @@ TEST_F(GraceTest, ASmallDeltasIsShortAndWaitsForNoRoutersCache) {
   EXPECT_THAT(MomentsOf(delta("large"), 1'000'000), testing::ElementsAre(testing::Gt(1400)));
   cluster_.router_version = cluster_.router_filled = 2;
   EXPECT_THAT(MomentsOf(delta("small"), 100'000),
-              testing::Each(testing::AllOf(testing::Gt(100), testing::Lt(200))));
+              testing::Each(testing::AllOf(testing::Gt(150), testing::Lt(250))));
 }
 
 TEST_F(GraceTest, ThereIsNoneForAVersionThatNoClientWillSwitchTo) {

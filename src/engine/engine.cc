@@ -180,7 +180,7 @@ void Engine::OnView(const View& view) {
   Routes next = routes_;  // in case memory runs out
   route_maker_.Update(view, next);
   routes_ = std::move(next);
-  upkeep_->SetRoutes(routes_);
+  upkeep_->SetRoutes(routes_, directory_->cut_overs().NextAfter(Now()).moment);
   ShareRoutes();
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/out_of_memory.h"
 #include "base/thread.h"
+#include "model/cut_over.h"
 
 namespace sheaf {
 namespace {
@@ -112,14 +113,16 @@ void CacheUpkeep::FillFrom(HotList steady, Duration timeout) {
   }
 }
 
-void CacheUpkeep::SetRoutes(const Routes& routes) {
+void CacheUpkeep::SetRoutes(const Routes& routes, Time switch_at) {
   std::vector<std::string> routers;
   routers.reserve(routes.routers.size());
   for (const PeerId router : routes.routers) routers.push_back((*routes.peers)[router].info.address);
-  loop_.Post([this, versions = routes.AllVersions(), routers = std::move(routers), peers = routes.peers] {
-    if (changes_) changes_->Follow(versions, peers);
-    OnRoutes(versions, routers);
-  });
+  loop_.Post(
+      [this, versions = routes.AllVersions(), routers = std::move(routers), peers = routes.peers, switch_at] {
+        switch_at_ = switch_at;
+        if (changes_) changes_->Follow(versions, peers);
+        OnRoutes(versions, routers);
+      });
 }
 
 void CacheUpkeep::GetChangesFor(const GetChanges& request, ChangeBook::Done done) {
@@ -198,15 +201,24 @@ void CacheUpkeep::AskChanges(const VersionPtr& version, int tries_left) {
                            .model = version->manifest().model};
   const auto done = [this, version, tries_left](const Result<ChangesPtr>& changes) {
     if (changes.ok() && !*changes && tries_left > 1) return AskChanges(version, tries_left - 1);
-    awaits_changes_ = false;
-    if (!has_versions_) return;
-    const bool are_known = changes.ok() && *changes;
-    (are_known ? followed_ : refilled_).Add();
-    keeper_.SetNewest(are_known ? version : newest_, ReviewCacheBytes(),
-                      are_known ? changes->get() : nullptr);
-    TellKeeper();
+    const ChangesPtr known = changes.ok() ? *changes : nullptr;
+    const Duration left = switch_at_ == kNever ? Duration() : switch_at_ - Now();
+    if (!known || options_.in_router || left <= 0s) return TakeChanges(version, known);
+    // A router answers all its clients at once. So each takes its own moment in what is left of the grace.
+    const Duration spare = std::min(left, CutOverPlan::kTimeToPrepare) * 2 / 3;
+    loop_.After(Duration(Scaled(spare.count(), random_.Fraction())),
+                [this, version, known] { TakeChanges(version, known); });
   };
   changes_ ? changes_->Get(request, done) : link_->AskChanges(request, done);
+}
+
+// `changes` is null if they are not known.
+void CacheUpkeep::TakeChanges(const VersionPtr& version, const ChangesPtr& changes) {
+  awaits_changes_ = false;
+  if (!has_versions_) return;
+  (changes ? followed_ : refilled_).Add();
+  keeper_.SetNewest(changes ? version : newest_, ReviewCacheBytes(), changes.get());
+  TellKeeper();
 }
 
 void CacheUpkeep::Sample(const PendingLookup& lookup, const VersionRoutes& version, Time now) {

@@ -49,7 +49,8 @@ class CacheUpkeep final : private CacheKeeper::Host {
   // After Stop(), and after the loop has stopped.
   ~CacheUpkeep() = default;
 
-  void SetRoutes(const Routes& routes);
+  // `switch_at` is the moment of the next cut-over, or kNever.
+  void SetRoutes(const Routes& routes, Time switch_at);
   // Of Options::cache_bytes, where several engines share that. At first it is all.
   void SetShare(double share);
   // What the cache would take in a cut-over, if memory were no object.
@@ -82,6 +83,7 @@ class CacheUpkeep final : private CacheKeeper::Host {
   void OnRoutes(std::vector<VersionPtr> versions, std::vector<std::string> routers);
   void TellKeeper();
   void AskChanges(const VersionPtr& version, int tries_left);
+  void TakeChanges(const VersionPtr& version, const ChangesPtr& changes);
   uint64_t ReviewCacheBytes();
   void CountOlderRead(uint64_t version, size_t ids);
   void NoteOlderReads();
@@ -117,6 +119,8 @@ class CacheUpkeep final : private CacheKeeper::Host {
       GetCounter("sheaf_cache_refilled_versions_total",
                  "Versions for which it could not, and checked all rows of the changed tables.");
   VersionPtr newest_;  // perhaps only coming
+  Time switch_at_ = kNever;
+  Random random_{RandomSeed()};
   bool awaits_changes_ = false;
   uint64_t cache_bytes_ = 0;
   double share_ = 1;

@@ -181,9 +181,7 @@ void Directory::FetchFrom(const std::string& address) {
 // Preparing for a version costs as much as several lookups, so each client takes its own moment in the grace.
 void Directory::OnNewer(const std::string& address, Duration grace) {
   if (fetch_wanted_.load(std::memory_order_relaxed) || fetch_wanted_.exchange(true)) return;
-  const Duration spare = grace < CutOverPlan::kTimeToPrepare
-                             ? grace / 2
-                             : std::min(grace, CutOverPlan::kLongestGrace) - CutOverPlan::kTimeToPrepare;
+  const Duration spare = std::min(grace, CutOverPlan::kLongestGrace) - CutOverPlan::kTimeToPrepare;
   io_->Post([this, address, spare] {
     const Duration delay(in_router_ || spare <= 0s ? 0 : random_.Below(spare.count()));
     io_->After(delay, std::bind_front(&Directory::Fetch, this, address, view_));
