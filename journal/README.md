@@ -99,7 +99,8 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
-| [a-short-grace](a-short-grace.md) | 2027-01-10 | A stream of deltas keeps its connections. A short grace was built, and is held back. | `src/writer/sender.h`, `experiments/online` | Open |
+| [a-short-grace](a-short-grace.md) | 2027-01-10 | A small delta has a short grace, in which each client follows it at its own moment. | `src/control/grace.h`, `src/hot/cache_upkeep.h`, `src/writer/sender.h` | Stands |
+| [why-cut-overs-were-late](why-cut-overs-were-late.md) | 2027-01-10 | The loaders were innocent: a pause that lasted too long, and routers that asked every node what had changed. | `src/hot/change_book.h`, `src/cluster/process_lock.h` | Stands |
 | [telling-caches-what-changed](telling-caches-what-changed.md) | 2027-01-10 | Nodes compare two versions, routers pass on the changed keys, and a cache shares its other rows. | `src/hot/change_book.h`, `src/cache/cached_rows.h` | Stands |
 | [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | Stands |
 | [publishing-beside-lookups](publishing-beside-lookups.md) | 2027-01-08 | Catalogs are decoded and written below the serving threads' priority. | `src/shard/controller_link.h` | Stands |

@@ -1,9 +1,8 @@
-# A short grace for small deltas, built and held back
+# A short grace for small deltas
 
-2027-01-10. Code: `src/writer/sender.h`, and `experiments/online/short-grace.patch`. Measured by `sheaf-bench run` on `online`.
+2027-01-10. Code: `src/control/grace.h`, `CacheUpkeep::AskChanges`, `src/writer/sender.h`. Measured by `sheaf-bench run` on `online`.
 
-**Only the kept connections, the cheaper retirement and the workload are in the product.** All that follows about the grace, catalogs, heartbeats and the line of deltas is in the patch, and every figure was taken with it. It is held back because lookups feel it: see [the results](#results).
-It also made a seed of the simulation fail, but that was [an older bug](#seed-29-a-lease-for-no-cluster).
+It was held back at first, because [lookups felt it](#first-results), and because it made a seed of the simulation fail, which was [an older bug](#seed-29-a-lease-for-no-cluster). [A trace](#why-lookups-felt-it) found the cause.
 
 ## The problem
 
@@ -16,7 +15,7 @@ A delta is *small* if it only patches, and has at most 131,072 rows: half of wha
 
 | Step | Before | For a small delta | Why |
 |---|---|---|---|
-| The grace | 0.45 s, and 40 ms a client, up to 1.5 | 70 ms, a round of the catalog, 1 ms a client and 0.4 us a row | A reader makes three round trips, and fetches only what changed. Readers spread that over the first half. |
+| The grace | 0.45 s, and 40 ms a client, up to 1.5 | 70 ms, a round of the catalog, 2 ms a client up to 0.3 s, and 0.4 us a row | A reader makes three round trips, and fetches only what changed. |
 | The hold for routers' large caches | Until all are filled | None | They follow as clients do. The hold was one more message to every node at once, and a paused router cost it seconds. |
 | A round of the catalog | 2 ms a node | A quarter of that | With none at all, lookups felt it in the trial. |
 | The slack before servers require it | 150 to 350 ms | 150 to 175 | The least slack protects a late reader, and stays. The rest only spread the nodes' reports. |
@@ -44,7 +43,7 @@ Every delta was sealed at once on the current version, and all but the first aga
 Retiring a version was then the store's largest cost. Each of its index pages was compared, bucket by bucket, with those of all dozen versions that were alive, though the first nearly always has the same bucket.
 That was 70% of the store thread's samples, in a profile of 2.5 million rows a node.
 
-## Results
+## First results
 
 **Deltas are visible in time at 8 x 3, but lookups feel them, and no run with a stream passed the gate.** No answer was wrong.
 
@@ -75,7 +74,7 @@ The caches' hits were 44.7 to 44.9% in all of them, and 44.9% with no stream.
 
 The limit is the measured time to write and sync the rows three times, then one block, and the mean wait for those rankers' next lookups. The last rankers are last only for that wait.
 
-## What stands in the way
+## What stood in the way
 
 - **Rankers prepare together.** Beyond a calm run's 0.18 cores, their upkeep took 5.8 ms each for a version of 100,000 rows, and 2.7 ms for one of 1,000. Here seven share a core, and a fifth of the misses were never even sent.
   So we suspect that, but did not trace it. A longer spread is the next thing to try, as there are 100 ms to spare. Rankers on machines of their own were not tried.
@@ -86,6 +85,40 @@ The limit is the measured time to write and sync the rows three times, then one 
   etcd's folders stayed at 391 MB. The memory of controllers and etcd together was **still rising**: 202, 321, 336 and 352 MB.
 
 One run of `kestrel` at 60 x 3 and 9,000 requests/s, squeezed into 30 s, was 98.2% on time, and 95.7% in its worst cut-over. The earlier code was not run beside it, so whether large versions are as unfelt as before is **not shown**.
+
+## Why lookups felt it
+
+Those runs gave a client 1 ms of the grace, and had it fetch the view at a random moment in the first half. [A trace](why-cut-overs-were-late.md#method) showed that this spread nothing.
+Each client then asked its router what had changed, and the router was still waiting for the nodes. It answered all at once, and sixty rankers each spent 3.5 ms in the same 30 ms, on nine cores. Nearly all misses fell there.
+
+| Option | Verdict |
+|---|---|
+| Fetch the view later in the grace | A client cannot tell a short grace from the end of a long one, and would put off a whole refill. |
+| The router answers in turns | It would spread its sending too, but must guess how many will ask, and knows nothing of those that come later. |
+| A lower priority for the work | A host that fills its cores would starve it. |
+| **A client that has the changes waits for a random part of two thirds of the time that is left** | **Chosen.** It needs no message, and adapts to slow nodes. The view is fetched at once again. |
+
+These are single runs, one after another, on 24 virtual Zen 5 cores that were split as before, at 8 x 3 and 6,000 requests/s, with the pauses. The first two had holding back and detours switched off. No answer was wrong.
+
+| Build | Writers x rows a second | Visible, ms: typical; p99 | On time, % | Gate |
+|---|---|---|---|---|
+| The long grace | 1 x 100,000; 15 s | **Falls behind**: 7 of 15, each taking 2 s | 100 | Failed |
+| The short one, as above | 1 x 100,000; 25 s | 385; 562 | 98.92 | Failed |
+| Each at its own moment, with 2 ms a client | 1 x 100,000; 25 s | 429; 594 | 99.97 | Passed |
+| The same | 8 x 1,000; 15 s | 408; 553, with all 112 confirmed | 99.93 | Passed |
+
+The last two builds also have the newer rules for overload. The caches' hits were 44.9 to 45.1% in all.
+
+## The control plane's memory levels off
+
+The rise was etcd's. In a stream of 1,520 deltas over ten minutes, the leading controller stayed at 8 to 9 MB and the others at 4 to 5, while each etcd member went from about 20 MB to 77.
+A member keeps its last 5,000 to 6,000 writes in memory, and a delta makes several. So neither run was long enough to fill that. One member, with the local cluster's flags, took 18,000 writes of 8 KB:
+
+| Writes, in thousands | 2 | 4 | 6 | 8 | 12 | 18 |
+|---|---|---|---|---|---|---|
+| MiB | 39 | 71 | 100 | 99 | 100 | 101 |
+
+So a member levels off at about 12,000 times the saved record. Nothing was changed.
 
 ## Seed 29: a lease for no cluster
 

@@ -56,7 +56,7 @@ And only two versions had caches, though readers may be on a third while the gra
 
 ## Result
 
-A ranker with 120,000 rows of 64 B spent 5.8 ms on a version of 100,000 rows, of which about 1,300 were in its cache, and 2.7 ms on one of 1,000. That is all the CPU of its upkeep thread, less a calm run's, in [single runs of `online`](a-short-grace.md#results), with that entry's patch.
+A ranker with 120,000 rows of 64 B spent 5.8 ms on a version of 100,000 rows, of which about 1,300 were in its cache, and 2.7 ms on one of 1,000. That is all the CPU of its upkeep thread, less a calm run's, in [single runs of `online`](a-short-grace.md#first-results).
 It includes fetching the view, but not the engine thread's work for the fill. The 100 ms were measured with rows of 256 B, by another program.
 
 ## Planted bugs
