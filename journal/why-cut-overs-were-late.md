@@ -27,12 +27,12 @@ The first run was 98.2% on time. Its misses came in about ten episodes, and long
 | 33.6 to 34.6 | A pause of 983 ms | | 1,040 |
 
 **A pause of 50 ms lasted up to 983.** The benchmark waited until every thread of its victim had stopped, and a thread stops only when it next runs. A loader at nice 15 could wait long for that.
-Meanwhile the benchmark's real-time thread read `/proc` every 100 us, and took most of a core from the 15 nodes that were pinned there. Nearly a hundred of the 240 pauses lasted over 60 ms, almost all in publishes. So no probe ever met this.
+Meanwhile the benchmark's real-time thread read `/proc` every 100 us, and took most of a core from the 15 nodes that were pinned there. 87 of the 246 pauses lasted over 60 ms, almost all in publishes. So no probe ever met this.
 It now waits only for the main thread, after which no thread runs the program's code. Tests still wait for all. Full runs from `0d975f8e` until this change understate Sheaf.
 
 **After a large delta, each router asked all 180 nodes what had changed, for nothing.** One shard went first, to find out a delta that is too large to list. But it was allowed twice its share of the *narrowest* table's limit, which it met.
 The others were then asked, and after 30 ms their replicas too, since a low-priority thread takes longer than that. Only the sum was too large. That cost nodes 2.7 core-seconds a delta, and filled the routers' cores with handshakes for 0.7 s.
-Now one shard of each kind goes first, and the router multiplies their answers. It asks a second replica only after twice as long as those took. The nodes' `bulk` threads fell from 8.9 core-seconds a run to about 1.3.
+Now one shard of each kind goes first, and the router multiplies their answers. It asks a second replica only after twice as long as those took. The nodes' `bulk` threads fell from 8.9 core-seconds a run to 2.1.
 
 **After a router's pause, rankers took detours,** and their dials cost nodes 2.5 core-seconds. The rules for overload have changed since.
 
