@@ -1,6 +1,8 @@
 #include "cluster/process_lock.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,11 +19,12 @@ namespace {
 [[noreturn]] void HoldLockWithAStuckThread(const std::string& path, int ready, int release) {
   if (!HoldProcessLock(path).ok()) _exit(1);
   std::thread([=] {
-    // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
-    if (vfork() != 0) return;
+    // Sanitizers turn vfork() into fork(), and must not see the child.
+    if (syscall(SYS_clone, CLONE_VFORK | SIGCHLD, 0, 0, 0, 0) != 0) return;
     char byte = 0;
-    _exit(write(ready, &byte, 1) == 1 && read(release, &byte, 1) == 0 ? 0 : 1);
-    // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+    syscall(SYS_write, ready, &byte, 1);
+    syscall(SYS_read, release, &byte, 1);
+    syscall(SYS_exit, 0);
   }).join();
   _exit(0);
 }
