@@ -68,6 +68,24 @@ From the ninth on, rankers too were slow on their own cores, and the tenth took 
 | A server reads its certificates on one lasting thread, and once for both its identities | It had started two threads a second, for 3.9 core-seconds a run over all nodes |
 | A local cluster's etcd has two processors | It had taken 7 core-seconds a run |
 
+## Confirmed only in part
+
+The main line of that hour, with the newer rules for overload and holding back on, took turns with itself less every change of this entry and [the short grace](a-short-grace.md).
+These are full runs at 10,000 requests/s on a fresh Zen 3 machine, with 9 + 2 + 13 cores and seeds 711 to 713. Probes of 2 s then passed 12,000 and failed 13,000. No answer was wrong.
+
+| Seed | | On time, % | Cut-overs, % | Refused | The rebuild, s | Nodes; control, us a request |
+|---|---|---|---|---|---|---|
+| 711 | Without | 98.58 | 98.9, 96.8, 98.0, 94.7 | 2,118 | 11.0 | 852; 26 |
+| | With | 99.11 | 97.6, 97.0, 98.6, 99.1 | 546 | 9.8 | 846; 24 |
+| 712 | Without | 99.18 | 99.3, 95.2, 98.7, 99.2 | 1,406 | 8.8 | 791; 22 |
+| | With | 99.13 | 99.5, 97.9, 98.2, 97.2 | 750 | 10.7 | 848; 26 |
+| 713 | Without | 96.41 | 97.2, 93.2, 97.2, 83.1 | 9,075 | 11.7 | 913; 28 |
+| | With; **void**, as the host withheld 0.56 cores | 92.12 | 86.4, 91.7, 96.9, 97.5 | 16,061 | 15.0 | 932; 29 |
+
+**All six failed, so the gap is not closed there.** The worst cut-over was 2 to 3 points better in the two sound pairs. No gain in CPU shows through the drift, etcd's included.
+Most of the worst spans began at a router's pause, which falls in every cut-over and in no probe of 2 s. The two routers used 1.5 to 1.7 of their two cores, so one cannot carry both's load.
+A pause then cost 200 to 800 lookups in its first 100 ms, where a delta's cut-over may lose about 530. More cores or more routers were not tried.
+
 ## What is left
 
 Core-seconds on the nodes' 12 cores in the passing run, before that last table, where serving took 365 of 720:
@@ -85,4 +103,4 @@ Core-seconds on the nodes' 12 cores in the passing run, before that last table, 
 
 - **The rebuild's 20 s bind next.** It needs about 43 core-seconds here, and 3.5 s in which the cores are not the limit. At 16,000 requests/s it took 21 s, while 0.2 to 0.9 cores stood idle.
   Faulting memory in ahead of the rows could use some of those. It was not built.
-- **A router's pause** still makes 60 to 250 lookups late, of the 900 that a delta's cut-over may lose.
+- **A router's pause** makes 60 to 250 lookups late on Zen 5, of the 900 that a delta's cut-over may lose.
