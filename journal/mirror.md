@@ -101,7 +101,7 @@ Neither run broke a promise, and the copy caught up whenever it was awaited. A r
 | 8 | 446; 205 | 42,880 | 12 | 7 |
 | 24, and the newest while idle | 463; 250 | 43,838 | 1 | 1 |
 
-The two changes were not measured apart. The record has no wiped disk, restore or accepted loss: only unit tests show that a mirror then refuses.
+Seed 2, with 35 faults and 22,348 answers, broke none on the final code either. The two changes were not measured apart. The record has no wiped disk, restore or accepted loss: only unit tests show that a mirror then refuses.
 
 ## A floor in the source's terms
 
