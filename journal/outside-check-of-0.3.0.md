@@ -82,3 +82,19 @@ Three things did not, and have since been fixed, [the reruns](rerun-deltas.md#ea
 - An unsealed delta that was sent by `--table`, and later whole, undid a delta in between.
 - An old delta passed after a `--diff` had saved the last rebuild's rows again.
 - A worker that has looked up the same batch outside any region gets later rows by three more ways than a queue.
+
+## Erasure and the mirror
+
+A model that wrote neither ran random deltas, diffs, rebuilds, drafts, holds, rollbacks, drops, rebalances, erasures and lifts against a reference, with a following mirror and three cached readers.
+Four runs made 407 versions and 61,000 lookups, and two of them had kills, pauses and wipes. No lookup failed, or had other rows than its version's. The reference was wrong about promotions in two runs, and was mended. Only the last run's mirror carried the erased IDs.
+
+Trying the commands one by one found more. Their authors mended all of these but the last, and [the retry](rerun-deltas.md#what-is-left) only in part:
+
+- An erasure stopped at a dropped successor, a lift undid a successor's own erasure, and dropping a model forgot its list in silence.
+- After a fail-over, the copy took a retry that undid a later delta, and a delta for rows that the source had rolled back.
+- Erasing from a model that has taken over, whose successor is still a copy, says to repeat it, which does not help.
+
+## The outside cases, again
+
+Over 400 of the 457 were run, at `13e7dd59` and `2152a134`. Two found bugs: [a killed delta's retry](many-writers.md#left) undid the next step, and [60 clients in one process](pacing-dials.md#a-client-keeps-its-priority) waited for one thread.
+Two more expect `sheaf plan` to leave room for rebuild after rebuild, which now takes `--no-deltas`.

@@ -78,6 +78,7 @@ The last nearly went another way: to drop the rule that such rows keep their fir
 - Arrays have no time, and files that a rerun seals again have a new one. They look like new changes, and need a key.
 - So does an unsealed copy that only deletes, since the same IDs may well be deleted twice. So does a copy of some tables whose checksums are gone: keeping them all takes 8 MB at 500 tables, in a catalog that is synced at each save.
 - After a table has gone back to its last rebuild's rows, a stray copy of a delta is the very call that a replay begins with. So is the delta itself, if those rows came as whole arrays. These have expected failures.
+- A mirror carries no keys and no times. After a fail-over the first delta to each table needs a base, but once that has come, a delta that only the source took looks new. That has one too.
 - Keys have no time either, so for arrays a day needs the 4.1 MB, and a catalog that is synced in pieces. Random keys need not be kept beyond the window.
 
 A test allowed etcd 50 bytes for each version until the window is full, and it now takes 61. Even one time of 8 bytes would not have fitted, so the bound was raised by the 21 that were added. [The review](changes-reviewed-for-0.3.0.md#the-bound-on-etcds-bytes) then made it exact.
