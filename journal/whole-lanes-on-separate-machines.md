@@ -198,3 +198,7 @@ Those came within the runs, since the warm-up lasts 2 s, and cost the rankers 0.
 Machines computed for 10% of the time, were in the kernel for 28%, waited for 45%, and lost 18%. A request took 115 packets and 15 ms of their CPU, against 12 and 3.4 to 4.3 in whole lanes.
 **A typical request spends four fifths of its time on the second half of its replies.** With 29 calls, and a router's 20 behind one of them, nearly every request meets a stalling host. The worst quarter of the nodes' and routers' machines was last in 64% of the misses.
 What stands in the way is the number of calls, which the memory rule fixes. The prototype fails the same way, with no router.
+
+### A second cluster
+
+My ladder began too high to find the rate with 99%, and its first probes were full of dials. So the question stands: what is that rate? This time the probes go down to 6,300, and come after the dials.
