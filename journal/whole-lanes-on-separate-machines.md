@@ -188,7 +188,7 @@ No answer was wrong. **These hosts withheld 15 to 22%, twice as much as then, an
 | 75,600 | 29.4; 22,200 | 36.5 | 53 | 2,300 | | | 27.8 |
 | 25,200 again | 85.4; 21,500 | 96.7 | 8 | 870 | | | |
 
-**The collapse is gone, and the rate is no higher.** Overload gives 22,000 to 25,000 a second, where 0.2.0 fell to 4,700. Dials fall as the load rises: they are mostly the idle links that each ranker earns to the 96 wide shards.
+**There was no collapse, and the rate is no higher.** Overload gave 22,000 to 25,000 a second, where 0.2.0 fell to 4,700. Dials fall as the load rises: they are mostly the idle links that each ranker earns to the 96 wide shards.
 Those came within the runs, since the warm-up lasts 2 s, and cost the rankers 0.27 of their 2.2 ms a request at 25,200/s.
 
 | In the full run at 25,200/s | Calls made | First reply | Half | 90% | Last | The limit |
@@ -201,4 +201,22 @@ What stands in the way is the number of calls, which the memory rule fixes. The 
 
 ### A second cluster
 
-My ladder began too high to find the rate with 99%, and its first probes were full of dials. So the question stands: what is that rate? This time the probes go down to 6,300, and come after the dials.
+My ladder began too high to find the rate with 99%, and its first probes were full of dials. So the question stands: what is that rate? This time the probes go down to 6,300, and two come first for the dials.
+
+The build was `c4d49b9e`. Hosts withheld 11 to 18% from the rankers and 14 to 24% from the nodes, more as it went on. No answer was wrong. The rows are in the order that they ran.
+
+| Requests/s | % within 100 ms; on time a second | The quietest third | One ID | Dials/s | The prototype, after the probes |
+|---|---|---|---|---|---|
+| 18,900, twice | 96.6, 95.2 | 99.6, 99.4 | 99.6, 99.1 | 4,100, 4,500 | |
+| 6,300 | **99.2** | 99.9 | 99.9 | 3,100 | |
+| 12,600 | 95.1 | 99.3 | 98.6 | 2,000 | 98.1 |
+| 25,200 | 89.6; 22,600 | 98.4 | 98.3 | 1,900 | 81.3 |
+| 31,500 | 58.2; 18,300 | 62.0 | 98.5 | 1,800 | |
+| 37,800 | 47.1; 17,800 | 49.8 | 98.5 | 1,400 | 42.6 |
+| 12,600, for 30 s with a delta and a lost machine | 94.8 | 98.9 | 99.0 | 3,800 | |
+| 25,200, likewise | **62.0**; 15,600 | 69.4 | 99.0 | 3,800 | |
+
+**The rate with 99% was 6,300, in a probe, against an aim of 37,800.** The prototype did not reach 99% at 12,600 either. The deltas took 7.3 and 12.5 s.
+
+Overload was no plateau here. It kept 79% of the best probe's goodput, and swung between 23 and 73% on time from second to second. The last run was far worse than the first cluster's 85.5% at that rate, on the quietest third too.
+Its nodes' hosts withheld 24% against 19, and the build differed, so I cannot say which was the cause. Rankers were still dialling after a minute, and I did not find how many of those dials were not for idle links.
