@@ -116,3 +116,6 @@ These are ms of CPU on the thread that called `publish`, in three turns at `-O1`
 | `int4_rowwise` | 12 to 19 | 79 to 97 | 16 |
 
 The eight cores had a load of about 70, so wall time shows nothing of the aim. It does show the price: with no core free, the two threads wait for each other, and two of the six medians were over twice ready rows'. One was before.
+
+Later the same cores were idle, and each build ran once more, with ready and cast rows in turns. The six medians of a cast were from 15% below ready rows' to 22% above, and in the old build from 1% below to 16% above. Single publishes took 104 to 373 ms, and differed up to twofold.
+So arrays meet the aim, roughly, and already did: **the second thread has shown no gain in wall time.**

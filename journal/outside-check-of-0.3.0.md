@@ -86,7 +86,7 @@ Three things did not, and have since been fixed, [the reruns](rerun-deltas.md#ea
 ## Erasure and the mirror
 
 A model that wrote neither ran random deltas, diffs, rebuilds, drafts, holds, rollbacks, drops, rebalances, erasures and lifts against a reference, with a following mirror and three cached readers.
-Four runs made 407 versions and 61,000 lookups, and two of them had kills, pauses and wipes. No lookup failed, or had other rows than its version's. The reference was wrong about promotions in two runs, and was mended. Only the last run's mirror carried the erased IDs.
+Five runs made 607 versions and 84,000 lookups, and three of them had kills, pauses and wipes. No lookup failed, or had other rows than its version's. The reference was wrong about promotions in two runs, and was mended. Only the last two runs' mirror carried the erased IDs.
 
 Trying the commands one by one found more. Their authors mended all of these but the last, and [the retry](rerun-deltas.md#what-is-left) only in part:
 
@@ -97,4 +97,4 @@ Trying the commands one by one found more. Their authors mended all of these but
 ## The outside cases, again
 
 Over 400 of the 457 were run, at `13e7dd59` and `2152a134`. Two found bugs: [a killed delta's retry](many-writers.md#left) undid the next step, and [60 clients in one process](pacing-dials.md#a-client-keeps-its-priority) waited for one thread.
-Two more expect `sheaf plan` to leave room for rebuild after rebuild, which now takes `--no-deltas`.
+Two more expect `sheaf plan` to leave room for rebuild after rebuild, which now takes `--no-deltas`, and pass with it.
