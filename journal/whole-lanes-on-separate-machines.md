@@ -220,3 +220,7 @@ The build was `c4d49b9e`. Hosts withheld 11 to 18% from the rankers and 14 to 24
 
 Overload was no plateau here. It kept 79% of the best probe's goodput, and swung between 23 and 73% on time from second to second. The last run was far worse than the first cluster's 85.5% at that rate, on the quietest third too.
 Its nodes' hosts withheld 24% against 19, and the build differed, so I cannot say which was the cause. Rankers were still dialling after a minute, and I did not find how many of those dials were not for idle links.
+
+## The day's last build
+
+Hedging and the rule for stragglers changed after the large run. Does a client of `4563821f` do as well as that run's? One lane answers that.
