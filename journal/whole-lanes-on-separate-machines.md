@@ -2,6 +2,8 @@
 
 2027-01-10. Code: `bench/machines`.
 
+**On 499 machines, 15 whole lanes answered 95.2% of 250,000 requests/s within 100 ms, a point below the prototype.** A delta took 13 s, so no run passes the gate. At 180 x 3, 37,800 is missed by far. The clusters took 894 core-hours.
+
 ## The questions
 
 These were written before any machine was started. [Flights](flights.md) and [whole lanes](whole-lanes.md) have run only on one machine, where no packet crosses a link,
@@ -224,3 +226,16 @@ Its nodes' hosts withheld 24% against 19, and the build differed, so I cannot sa
 ## The day's last build
 
 Hedging and the rule for stragglers changed after the large run. Does a client of `4563821f` do as well as that run's? One lane answers that.
+
+The servers were the later build's. Hosts withheld 10 to 22%, and no answer was wrong.
+
+| | % within 12 ms, side by side for 40 s | The quietest third | p50, ms | % within 100 ms at 16,700/s, in turns | At 20,000/s |
+|---|---|---|---|---|---|
+| The large run's client | 84.7 | 97.1 | 5.4 | 87.7, 85.2, 95.6 | 66.4, 87.8, 87.9 |
+| `4563821f` | **82.6** | 96.1 | 5.9 | 66.7, 92.9, 93.5 | 76.0, 85.4, 92.8 |
+| The prototype | 88.4 | 99.4 | 4.5 | 95.4 | 89.6 |
+
+**At 12 ms it lost two points,** in that one run, which is more than the margin by which the large run met its aim. My guess is `7ac3364d`, which counts no straggle against a node that reports a queue, for the sake of shared processors. A host's stall can show as a queue too.
+Near the peak the hosts' changes hide any difference. A full run at 16,700/s had 91.5%.
+
+So the fifteen lanes' figures are those of one build on good hosts, and were not repeated. On two of the three clusters with one lane, hosts were worse, and its full run at a fifteenth of 250,000/s had 87 and 91%.
