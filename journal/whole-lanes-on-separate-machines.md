@@ -23,7 +23,7 @@ No machine is screened out.
 ## Method
 
 The machines are virtual, with four AMD EPYC cores, on shared hosts. Their traffic goes through a tunnel in user space, with an MTU of 60,000, which takes a quarter of their CPU. Speeds vary from minute to minute, and by up to twice between machines.
-The workload is `kestrel` from a seed: 20 million rows of 64 B, 4,000 IDs a request, and TLS. Every answer was checked. A node has a machine and four threads, and a ranker's machine has nine rankers in one zone.
+The workload is `kestrel` from a seed: 20 million rows of 64 B, 4,000 IDs a request, and TLS. Every answer was checked. In whole lanes a node has a machine and four threads, and a ranker's machine has nine rankers in one zone.
 Four times a second a node pauses for 50 ms. A lost machine dies silently: its servers are killed behind a packet filter, so no connection is reset.
 
 `bench/results/2027-01-10-machines-*.txt` have every figure, and the large runs' steps.
@@ -52,14 +52,14 @@ At 8,300/s, 30 s with a delta and a lost machine missed no lookup. With a zone l
 | The whole machine's | 2.0; 2.1 | 2.0; 2.0 |
 | Connections of a ranker | 15, and 1 to 3 for its view | 15 |
 
-So there was nothing to take off a healthy request. Two thirds of a machine's work is the tunnel's and the kernel's beneath it. No function of Sheaf's has over 1% of a ranker's machine, and only the gather has more on a node's.
+So there was nothing to take off a healthy request. Over three fifths of a machine's work is the tunnel's and the kernel's beneath it. No function of Sheaf's has over 1% of a ranker's machine, and only the gather has more on a node's.
 
 **Upkeep is small.** 2,412 nearly idle rankers, on 15 lanes folded onto these machines, cost three routers 0.8 cores and 13,000 packets a second, for views and reports. That is under half a percent of the packets at 250,000 requests/s.
 
 ### Stragglers
 
 At 12 ms Sheaf lost three times as many lookups as the prototype at the same moments: 5.0% against 1.5%. Three quarters of the misses waited for one straggler, and **only 23% had been hedged**.
-Two nodes, whose hosts withheld 27 and 35% of their time, were the last in 60% of the misses, and still had nearly their full share of calls.
+Two nodes, whose hosts withheld 27 and 35% of their time, were the last in 60% of the misses, and still had 68 and 87% of the mean calls.
 
 - A ranker sleeps until one chosen reply comes. If that is the straggler's, it never learns that the others have answered, and waits twice the delay. With calls of 3 ms, that is too late to hedge.
 - A late node was forgiven as soon as it answered a probe. One whose host stalls many times a second answers probes well.
@@ -176,7 +176,7 @@ I would next have a follower leave a source that brings far less than it lists, 
 
 ## 180 x 3
 
-256 machines with 1,024 cores, laid out as in [the first table](where-the-time-goes.md): 90 for three lanes of 28 shards, 36 for the 96 wide shards, 21 routers, and 105 for 2,520 rankers. The build was that of the fifteen lanes, and the deadline 100 ms.
+256 machines with 1,024 cores, laid out as in [the first table](where-the-time-goes.md): 90 for three lanes of 28 shards, 36 for the 96 wide shards, with a thread for each node, 21 routers, and 105 for 2,520 rankers. The build was that of the fifteen lanes, and the deadline 100 ms.
 No answer was wrong. **These hosts withheld 15 to 22%, twice as much as then, and no rate had 99% on time.** Even one ID sent to three replicas missed 1 to 3%. The prototype calls 31 machines here.
 
 | Requests/s | Probes of 6 s: % on time; on time a second | The quietest third | % refused | Dials/s | 30 s, with a delta and a lost machine | The prototype, twice for 5 s | 0.2.0, on the earlier hosts |
@@ -239,3 +239,14 @@ The servers were the later build's. Hosts withheld 10 to 22%, and no answer was 
 Near the peak the hosts' changes hide any difference. A full run at 16,700/s had 91.5%.
 
 So the fifteen lanes' figures are those of one build on good hosts, and were not repeated. On two of the three clusters with one lane, hosts were worse, and its full run at a fifteenth of 250,000/s had 87 and 91%.
+
+## Spoilt runs
+
+| Run | What happened |
+|---|---|
+| The delta on 15 folded lanes | One generator's host withheld two thirds of its time, and it was 28 s late. The others had 99.98% on time. |
+| The same layout at 14,000/s, on worse hosts | 87.8% were on time, and the delta took 9.7 s. |
+| Three of the twelve runs of `pace.patch` | One generator was late, since I allowed only 8 s to warm up. Two of those nine machines lost over 60% of their time, so the shares on time, 88 to 99.99%, say nothing of pacing. |
+| Later probes of several ladders | The publisher's generator, which adds 2 requests/s and reads the servers' counters, left no counts. So those probes have no balance of shards, and their calls leave out the routers'. |
+
+Every ranker's machine left its counts in every run on 256 or 499 machines.
