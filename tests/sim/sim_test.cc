@@ -19,7 +19,7 @@ std::map<std::string, uint64_t> ExpectToPass(uint64_t first_seed, uint64_t seeds
 }
 
 TEST(Simulation, KeepsEveryPromise) {
-  auto counts = ExpectToPass(1, 40);
+  auto counts = ExpectToPass(1, 50);
   for (const char* what :
        {"versions: publish", "versions: rollback", "versions: rebalance", "versions with parked copies",
         "versions with lanes", "split plans: publish", "reads checked", "blackouts", "changes of witnesses",
