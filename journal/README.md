@@ -48,7 +48,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands for shard nodes |
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/flight/admission.h` | Stands |
 | [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Replaced by [tuning-flights](tuning-flights.md) |
-| [tuning-flights](tuning-flights.md) | 2027-01-10 | Nodes and routers work on one beat, and readers spread only from a node that has its own processor. Fifteen other changes gained too little. | `src/base/beat.h`, `src/model/load_meter.h` | Stands |
+| [tuning-flights](tuning-flights.md) | 2027-01-10 | Nodes and routers work on one beat, and readers spread only from a node that has its own processor. Other changes gained too little. | `src/base/beat.h`, `src/model/load_meter.h` | Stands |
 | [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | Stands, with [other paces](rows-stay-packed.md) |
 | [earlier-figures](earlier-figures.md) | 2027-01-09 | The rates of earlier commits, with a busy client and overload. | `bench/results` | Replaced |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/driver/driver.h` | Stands; [flights](flights.md) add a seat |
@@ -301,6 +301,7 @@ These decide nothing. [Performance](../docs/reference/performance.md) has the cu
 | [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | 2027-01-09 | Growth, 2,500 rankers, 12 ms, paced uploads and a lost zone, on many machines |
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The first table: phases, tails and CPU at full size and on one machine, beside the limits |
 | [where-the-time-goes-in-flights](where-the-time-goes-in-flights.md) | 2027-01-10 | Flights beside the old engine, 0.2.0, Valkey and the limits. They lose to the old engine in full runs and spikes. |
+| [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | 2027-01-10 | Full runs with TLS pass at 1.3 times Valkey's best rate, and a router's pause sets the limit. |
 | [figures-at-0.2.0](figures-at-0.2.0.md), [earlier-scaling](earlier-scaling.md) | 2027-01-10 | That release's figures, for one machine and for many |
 | [earlier-releases](earlier-releases.md) | 2027-01-10 | The changes and upgrade steps up to 0.2.0 |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |

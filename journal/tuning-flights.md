@@ -2,7 +2,7 @@
 
 2027-01-10. Code: `src/base/beat.h`, `src/net/wake_moderator.h`, `src/flight/admission.cc`, `src/model/load_meter.h`. The switches and tools are in `experiments/tuning`.
 
-**Near the peak a request now costs about 950 us on Zen 5, where it cost 1,130 to 1,210. Two changes gave that, and fifteen others gave too little.**
+**Near the peak on Zen 5, a common beat saves about 60 us of a request's 1,150, and not spreading over replicas about 70. The other changes gave too little.**
 What is left is mostly the kernel's cost of eleven cold calls.
 
 ## The problem
@@ -68,6 +68,17 @@ But 30 nodes on 12 full cores each work for 40%. So both rules fired exactly at 
 [The first rule is gone](holding-back-while-it-helps.md). The second is right for a node with its own processors, where [it cuts the tail](few-large-nodes.md). So a thread's wait for a core now counts against its work.
 With both changes, no node said that it was crowded at 19,000, and the switch that forbids spreading gained 23 ± 14 us.
 
+### Stragglers spread readers too
+
+[Passing over a replica that straggles again](whole-lanes-on-separate-machines.md) landed meanwhile. On shared cores every node straggles in a stumble, and the rule remembers that for seconds.
+In two of three probes at 17,000 to 18,000 requests/s, 34 to 52% of calls then left the first replica, and nodes took 585 us, not 450. A straggle now counts only if the node has reported no queue.
+In two more probes the rule moved no call. **The large runs on separate machines came before this**, and I do not know what it costs there.
+
+### On Zen 3
+
+In turns at 11,500 requests/s, the old rests and cycles cost 55 ± 18 us more than the beat, of 1,765. The beat added 0.4 ms, and as many lookups were late. That one probe was void, with 1.4 cores withheld.
+[Full runs](where-the-time-goes-after-tuning.md) have all the changes together.
+
 ## Fewer calls, again
 
 [This had broken even twice](cheaper-calls-by-plan.md), when TLS and routers were dearer. These are separate probes at 17,000 requests/s, in this order, with the nodes' beat.
@@ -92,6 +103,6 @@ Each further router makes its own 33 calls a cycle, so seven calls saved in the 
 
 ## What stands in the way
 
-- **The calls.** Rankers and nodes with nothing but `src/net` in them [take 910 to 1,070 us on Zen 3](quicker-ciphers.md#each-change-by-itself) for these eleven calls, and the whole product about 1,500. Three times Valkey allows about 950 there.
+- **The calls.** Rankers and nodes with nothing but `src/net` in them [take 910 to 1,070 us on Zen 3](quicker-ciphers.md#each-change-by-itself) for these eleven calls, and the whole product about 1,620. Three times Valkey allows about 950 there.
   [Datagrams](datagrams-measured.md) saved under 4%, and lanes cannot be narrower than 10 within twice the even share of rows.
 - **The gather** takes 120 to 160 us, and [no layout that survives deltas beat it](rows-stay-packed.md#what-stands-in-the-way). I did not try again.
