@@ -20,7 +20,8 @@ class TlsCostTest : public testing::Test {
   TlsCostTest() {
     SHEAF_CHECK(MakeClusterCertificates(folder_.path()).ok());
     const CertificateFiles files = CertificateFilesOf(folder_.path(), "node");
-    security_ = *Security::Load({.ca = files.ca, .cert = files.cert, .key = files.key});
+    security_ = *Security::LoadForServer({.ca = files.ca, .cert = files.cert, .key = files.key}, Role::kShard,
+                                         "node");
   }
 
   TempDir folder_;

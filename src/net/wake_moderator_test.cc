@@ -28,6 +28,7 @@ TEST(WakeModerator, TheLeastPatientCallOfATurnDecides) {
   EXPECT_EQ(moderator.OnCall(turn, 500us), turn + 500us);
   EXPECT_EQ(moderator.OnCall(turn, 1ms), turn + 500us);
   EXPECT_EQ(moderator.OnCall(turn + 500us, 1ms), turn + 1ms);
+  EXPECT_EQ(moderator.OnCall(turn + 1ms, 1ms), turn + 2ms);
 }
 
 }  // namespace
