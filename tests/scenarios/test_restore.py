@@ -146,6 +146,7 @@ def test_a_node_that_was_left_out_holds_no_reader_back_and_joins_once_it_is_wipe
     publish_to(readers, cluster)
 
     restore(cluster, restored)
+    cluster.assert_serves(kept, {"t": rows})  # Until then, the node that was left out is a last survivor.
     cluster.start(left_out)
 
     assert eventually(lambda: left_out in str(cluster.ask("recover").json()["foreign"]))
