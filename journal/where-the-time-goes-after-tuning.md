@@ -93,7 +93,23 @@ These are single full runs on two other Zen 3 machines, of builds just before th
 
 On the first, one of 15 probes from 11,000 to 15,000 passed: that at 11,000, with three routers.
 
+## What might relieve the routers
+
+These are single full runs at 10,500 requests/s on a fourth machine, in this order, of a build just before the last with trial switches. None was void, and all failed the gate.
+
+| | % on time; the worst cut-over | CPU, us: routers; nodes | p50, ms |
+|---|---|---|---|
+| As it is | 99.27; 98.3 | 149; 817 | 4.1 |
+| **Routers depart every 3 ms** | 99.76; 98.95 | 123; 752 | 4.5 |
+| Three routers on three cores | 96.6; 91.1 | 197; 855 | 4.2 |
+| Serving threads in `SCHED_BATCH` | 99.66; 98.6 | 133; 775 | 3.6 |
+| Two cores for each router, and so 11 for nodes | 97.2; 94.4 | 153; 792 | 4.4 |
+
+With the longer cycle, a router's pause missed at most 104 lookups in a tenth of a second, not 325. So a cycle that lengthens as the router gets busy is the next thing to build.
+
+The same build at 2 x 3 with TLS passed one full run at 14,500, the only rate tried, at 1,085 us a request.
+
 ## Not measured
 
-0.2.0, 2 x 3, plain text, 256 B rows and full runs of other workloads. Single probes on Zen 5, with the beat and nothing held back, passed 8,000 requests/s on `flat`, 4,500 on `heavy`,
+0.2.0, plain text, 256 B rows and full runs of other workloads. Single probes on Zen 5, with the beat and nothing held back, passed 8,000 requests/s on `flat`, 4,500 on `heavy`,
 and 9,000 on `storm` with eight router cores. `gusty` failed 6,000, the lowest tried, with two.
