@@ -5,29 +5,30 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 
 ## Read these first
 
+These twenty, in this order. In the tables that follow, "Today" says whether an entry still stands, and **0.3.0** marks those that this release replaced or revised.
+
 | Entry | Says |
 |---|---|
 | [one-catalog](one-catalog.md) | Why one document says what should exist, and nodes fit their disks to it |
 | [witnesses](witnesses.md) | Why a leader trusts the nodes, and not etcd |
 | [whole-copies](whole-copies.md) | When a version is durable |
-| [a-gate-before-deletion](a-gate-before-deletion.md) | Why a record alone deletes nothing |
-| [histories-that-look-alike](histories-that-look-alike.md) | What no restore can tell by itself |
+| [paged-layout](paged-layout.md) | How versions share memory |
+| [many-writers](many-writers.md) | Why deltas do not conflict |
+| [inputs-that-look-alike](inputs-that-look-alike.md) | Which broken saves can be told from sound ones |
 | [one-read-call](one-read-call.md) | How a call is pinned to a version |
 | [version-floor](version-floor.md) | How answers stay in version order |
 | [answers-in-doubt](answers-in-doubt.md) | Why a last survivor answers, with a mark |
 | [one-rule-for-leases](one-rule-for-leases.md) | What makes an unmarked answer fresh |
-| [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | Why all readers switch together |
+| [where-the-time-goes](where-the-time-goes.md) | How far 0.2.0 was from the limits of its hardware, and why |
+| [flights](flights.md) | Why the read path was rebuilt as one state machine |
+| [overload-rules](overload-rules.md) | Why readers, and not servers, refuse lookups |
+| [datagrams-measured](datagrams-measured.md) | Why TCP stayed, though datagrams were built |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | Why memory is spent to save calls |
-| [one-cache-for-all-readers](one-cache-for-all-readers.md) | How quiet clients learn what is hot |
-| [a-rankers-cold-memory](a-rankers-cold-memory.md) | Where a lookup's time goes |
-| [few-large-nodes](few-large-nodes.md) | What hedges do to busy nodes |
-| [paged-layout](paged-layout.md) | How versions share memory |
-| [inputs-that-look-alike](inputs-that-look-alike.md) | Which broken saves can be told from sound ones |
+| [whole-lanes-on-separate-machines](whole-lanes-on-separate-machines.md) | What happened on 499 machines |
+| [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | What limits the rate on one machine |
+| [a-fair-benchmark](a-fair-benchmark.md) | How Sheaf is compared with Valkey |
 | [simulation](simulation.md) | How the control plane runs under seeded faults |
 | [outside-checker](outside-checker.md) | How the promises are judged from outside |
-| [a-fair-benchmark](a-fair-benchmark.md) | How Sheaf is compared with Valkey |
-| [a-fleet-on-separate-machines](a-fleet-on-separate-machines.md) | What broke with 2,500 rankers |
-| [where-the-time-goes](where-the-time-goes.md) | How far 0.2.0 is from the limits of its hardware, and why |
 
 ## The read path
 
@@ -37,40 +38,40 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [view-simulation](view-simulation.md) | 2027-01-09 | A simulation runs the real `Directory`, and compares running readers with new ones. | `tests/view_sim` | Stands |
 | [flights](flights.md) | 2027-01-10 | One state machine takes a lookup to its answer, and a reader is its own last router. | `src/flight`, `src/driver` | Stands |
 | [a-rankers-latency](a-rankers-latency.md) | 2027-01-10 | Clients report a histogram and whom their slowest lookups waited for, and only late replies are dated. | `src/flight/wait_recorder.h`, `src/cli/commands/blame.h` | Stands |
-| [datagram-keys](datagram-keys.md) | 2027-01-10 | A server derives each reader's keys from its own secret, and judges three certificates for each pass. | `experiments/datagrams` | Withdrawn |
-| [datagram-transport](datagram-transport.md) | 2027-01-10 | Servers keep replies for a moment, silence brings only a question, and each call answers for its share of the window. | `experiments/datagrams` | Withdrawn |
+| [datagram-keys](datagram-keys.md) | 2027-01-10 | A server derives each reader's keys from its own secret, and judges three certificates for each pass. | `experiments/datagrams` | **0.3.0:** withdrawn, after [the measurements](datagrams-measured.md) |
+| [datagram-transport](datagram-transport.md) | 2027-01-10 | Servers keep replies for a moment, silence brings only a question, and each call answers for its share of the window. | `experiments/datagrams` | **0.3.0:** withdrawn, after [the measurements](datagrams-measured.md) |
 | [datagrams-measured](datagrams-measured.md) | 2027-01-10 | With one wake-up a lookup, datagrams cost a few percent less than TCP and pass the same full runs, so TCP is the only transport. | `src/wire/stream_transport.h` | Stands |
 | [one-read-call](one-read-call.md) | 2027-01-07 | Routers and shard nodes answer one call, pinned by a version's identity. | `src/model/shard_call.h` | Stands |
 | [answers-in-doubt](answers-in-doubt.md) | 2027-01-08 | An answer is marked unless a server under lease confirmed its version. | `src/flight/confirmer.h`, `tests/checker/freshness.py` | Stands |
-| [batching](batching.md) | 2027-01-05 | One queue, and one call to a shard for a whole batch. | `src/flight/admission.h` | Stands; [flights](flights.md) replaced the queue |
+| [batching](batching.md) | 2027-01-05 | One queue, and one call to a shard for a whole batch. | `src/flight/admission.h` | **0.3.0:** [flights](flights.md) replaced the queue |
 | [cost-of-a-row](cost-of-a-row.md) | 2027-01-05 | Replies stay in their buffers, and are copied once. | `src/batch` | Stands |
 | [version-floor](version-floor.md) | 2027-01-05 | Answers are handed over in version order. | `src/client/version_gate.h` | Stands |
 | [quiet-rankers](quiet-rankers.md) | 2027-01-07 | Servers and clients wake less often. | `src/net/wake_moderator.h` | Stands for shard nodes |
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/flight/admission.h` | Stands |
-| [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | Replaced by [tuning-flights](tuning-flights.md) |
+| [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | **0.3.0:** replaced by [tuning-flights](tuning-flights.md) |
 | [tuning-flights](tuning-flights.md) | 2027-01-10 | Nodes and routers work on one beat, and readers spread only from a node that has its own processor. Other changes gained too little. | `src/base/beat.h`, `src/model/load_meter.h` | Stands |
-| [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | Stands, with [other paces](rows-stay-packed.md) |
+| [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | **0.3.0:** stands, with [other paces](rows-stay-packed.md) |
 | [earlier-figures](earlier-figures.md) | 2027-01-09 | The rates of earlier commits, with a busy client and overload. | `bench/results` | Replaced |
-| [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/driver/driver.h` | Stands; [flights](flights.md) add a seat |
+| [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/driver/driver.h` | **0.3.0:** stands, and [flights](flights.md) add a seat |
 | [a-rankers-cold-memory](a-rankers-cold-memory.md) | 2027-01-09 | The output is fetched ahead, and a caller borrows the worker's buffers. | `src/batch/row_copier.h`, `src/base/bytes.h` | Stands |
 | [lean-routing](lean-routing.md) | 2027-01-07 | The mixed path stays, and routed IDs go as they are. | `src/batch` | Stands |
-| [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/flight/contacts.h` | Rules replaced by [overload-rules](overload-rules.md) |
+| [leaving-slow-routers](leaving-slow-routers.md) | 2027-01-07 | Clients make detours around slow routers. | `src/flight/contacts.h` | **0.3.0:** rules replaced by [overload-rules](overload-rules.md) |
 | [upkeep-below-lookups](upkeep-below-lookups.md) | 2027-01-10 | Handshakes have a thread of low priority, and no event makes all nodes dial at once. | `src/net/handshake.h`, `src/shard/census.h` | Stands; open for restarts on shared cores |
 | [pacing-dials](pacing-dials.md) | 2027-01-10 | Spare links take a small share of a reader's time, and it earns one to each wide shard. | `src/flight/dialling.h` | Stands; open where many processes share a core |
 | [a-table-on-demand](a-table-on-demand.md) | 2027-01-10 | `--breakdown` prints where the time goes, beside floors from the same cores. | `bench/breakdown.h`, `bench/floors.h` | Stands |
 | [cheaper-handshakes](cheaper-handshakes.md) | 2027-01-10 | OpenSSL lists fewer algorithms, and checks each certificate against its authority once. | `src/net/lean_library.h` | Stands |
-| [connection-storms](connection-storms.md) | 2027-01-09 | Clients dial in turn and wait for slow servers, which greet the newest first. | `src/flight/dialling.h`, `bench/fleet.h` | Pace replaced by [pacing-dials](pacing-dials.md) |
-| [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | Gone | Replaced by [flights](flights.md) and [overload-rules](overload-rules.md) |
+| [connection-storms](connection-storms.md) | 2027-01-09 | Clients dial in turn and wait for slow servers, which greet the newest first. | `src/flight/dialling.h`, `bench/fleet.h` | **0.3.0:** pace replaced by [pacing-dials](pacing-dials.md) |
+| [read-policy](read-policy.md) | 2027-01-07 | A few rules for hedging and overload, judged by simulation. | Gone | **0.3.0:** replaced by [flights](flights.md) and [overload-rules](overload-rules.md) |
 | [partition-simulation](partition-simulation.md) | 2027-01-08 | Readers are simulated under partitions, against a leader that keeps only its contract. | `tests/read_sim` | Stands |
-| [one-seam](one-seam.md) | 2027-01-08 | A healthy lookup is a short path, and all else is a `Recovery`. | Gone | Replaced by [flights](flights.md) |
-| [simpler-read-rules](simpler-read-rules.md) | 2027-01-08 | Batches share second opinions. The other rules stay. | Gone | Replaced by [flights](flights.md) |
+| [one-seam](one-seam.md) | 2027-01-08 | A healthy lookup is a short path, and all else is a `Recovery`. | Gone | **0.3.0:** replaced by [flights](flights.md) |
+| [simpler-read-rules](simpler-read-rules.md) | 2027-01-08 | Batches share second opinions. The other rules stay. | Gone | **0.3.0:** replaced by [flights](flights.md) |
 | [judging-open-calls](judging-open-calls.md) | 2027-01-09 | A gRPC call is judged before it has any effect, and again while it holds anything. | `src/grpc/connection.h` | Stands |
 | [guarding-the-chart](guarding-the-chart.md) | 2027-01-09 | No Helm command or eviction changes a pod but through a guard that reads the live cluster. | `deploy/helm/sheaf` | Stands |
 | [saying-why](saying-why.md) | 2027-01-07 | A failure's cause is kept with the peer. | `src/flight/accounts.h` | Stands |
 | [pooling](pooling.md) | 2027-01-07 | The reader pools, not the shard nodes. | `src/batch/pooler.h` | Stands |
 | [quantised-rows](quantised-rows.md) | 2027-01-08 | PyTorch's packed rows are element types, round as they do there, and are never guessed. | `src/batch/lanes.h`, `src/input/quantised.h` | Stands |
-| [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | Stands; for the records, see [sealed-records](sealed-records.md) |
-| [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | Replaced by [sealed-records](sealed-records.md) |
+| [transport](transport.md) | 2027-01-05 | Frames of our own over TCP, with TLS on buffers. | `src/net` | **0.3.0:** stands, but for [the records](sealed-records.md) |
+| [cold-calls](cold-calls.md) | 2027-01-08 | A reply is framed where it lies, and OpenSSL stays. | `src/net` | **0.3.0:** replaced by [sealed-records](sealed-records.md) |
 | [a-calls-cold-hops](a-calls-cold-hops.md) | 2027-01-10 | A node waits for fewer cache misses before its gather. | `src/shard/read_path.cc` | Stands |
 | [sealed-records](sealed-records.md) | 2027-01-10 | OpenSSL shakes hands, and Sheaf seals the records. | `src/net` | Stands |
 | [quicker-ciphers](quicker-ciphers.md) | 2027-01-10 | Debian 12 has no quicker cipher, and no pass over a reply can go. Zen 3 could save 50 to 100 us with later libraries. | `src/net/aead.cc` | Stands |
@@ -82,13 +83,13 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [ending-grpc-connections](ending-grpc-connections.md) | 2027-01-09 | A router gives notice, when it stops and, behind its last answer, when another has started. | `src/grpc/connection.h` | Stands |
 | [one-door-for-grpc](one-door-for-grpc.md) | 2027-01-07 | gRPC is served over nghttp2, with Sheaf's own listener and keys. | `src/grpc` | Stands |
 | [routers-or-direct](routers-or-direct.md) | 2027-01-05 | Routers were the default path. | Gone | Replaced by [the mixed path](one-read-call.md) |
-| [holding-back](holding-back.md) | 2027-01-08 | Clients hold back only for lasting overload, and judge calls by their size. | Gone | Superseded by [overload-rules](overload-rules.md) |
-| [overload-rules](overload-rules.md) | 2027-01-10 | Readers send the share that servers ask for, bound what they have in flight, and hedge away from no busy server. | `src/flight/pacing.h` | Its window is revised by the next |
-| [holding-back-while-it-helps](holding-back-while-it-helps.md) | 2027-01-10 | A reader bounds its lookups only once all are late, and judges servers by when their replies arrived. | `src/flight/pacing.cc` | Revised by the next |
+| [holding-back](holding-back.md) | 2027-01-08 | Clients hold back only for lasting overload, and judge calls by their size. | Gone | **0.3.0:** replaced by [overload-rules](overload-rules.md) |
+| [overload-rules](overload-rules.md) | 2027-01-10 | Readers send the share that servers ask for, bound what they have in flight, and hedge away from no busy server. | `src/flight/pacing.h` | Stands, with [another window](holding-back-while-it-helps.md) |
+| [holding-back-while-it-helps](holding-back-while-it-helps.md) | 2027-01-10 | A reader bounds its lookups only once all are late, and judges servers by when their replies arrived. | `src/flight/pacing.cc` | Revised by [defences-near-the-peak](defences-near-the-peak.md) |
 | [defences-near-the-peak](defences-near-the-peak.md) | 2027-01-10 | A short queue is no reason to spread, refuse, detour or hedge. Readers heed shares only while they lose lookups. | `src/flight/pacing.cc` | Stands |
-| [few-large-nodes](few-large-nodes.md) | 2027-01-08 | Queues put hedges off, and readers leave a crowded replica by chance. | `src/flight/contacts.h` | Revised by [overload-rules](overload-rules.md) |
+| [few-large-nodes](few-large-nodes.md) | 2027-01-08 | Queues put hedges off, and readers leave a crowded replica by chance. | `src/flight/contacts.h` | **0.3.0:** revised by [overload-rules](overload-rules.md) |
 | [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | Gone | Rules replaced by [the read policy](read-policy.md) |
-| [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | Gone | Replaced by [overload-rules](overload-rules.md) |
+| [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | Gone | **0.3.0:** replaced by [overload-rules](overload-rules.md) |
 | [quiet-clients-overload](quiet-clients-overload.md) | 2027-01-06 | Quiet clients save few hedges. | `src/flight/hedging.h` | Revised by [the read policy](read-policy.md) |
 | [a-paused-router](a-paused-router.md) | 2027-01-05 | Batches wait for a free thread, and probes escort lookups. | Gone | Escorts [removed](one-read-call.md) |
 | [a-slow-network](a-slow-network.md) | 2027-01-06 | Outliers were hedged early. | Gone | Replaced by [the read policy](read-policy.md) |
@@ -102,11 +103,11 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [a-short-grace](a-short-grace.md) | 2027-01-10 | A small delta has a short grace, in which each client follows it at its own moment. | `src/control/grace.h`, `src/hot/cache_upkeep.h`, `src/writer/sender.h` | Stands |
 | [why-cut-overs-were-late](why-cut-overs-were-late.md) | 2027-01-10 | The loaders were innocent: a pause that lasted too long, and routers that asked every node what had changed. | `src/hot/change_book.h`, `src/cluster/process_lock.h` | Stands |
 | [telling-caches-what-changed](telling-caches-what-changed.md) | 2027-01-10 | Nodes compare two versions, routers pass on the changed keys, and a cache shares its other rows. | `src/hot/change_book.h`, `src/cache/cached_rows.h` | Stands |
-| [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | Stands |
+| [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | **0.3.0:** stands, with [a shorter grace](a-short-grace.md) for small deltas |
 | [publishing-beside-lookups](publishing-beside-lookups.md) | 2027-01-08 | Catalogs are decoded and written below the serving threads' priority. | `src/shard/controller_link.h` | Stands |
 | [one-cache-for-all-readers](one-cache-for-all-readers.md) | 2027-01-07 | Routers learn what is hot, and tell clients. | `src/cache` | Stands |
 | [a-cache-that-pays](a-cache-that-pays.md) | 2027-01-08 | A quiet client caches only what saves much, or crowds a shard. | `src/cache/hot_list.h` | Stands |
-| [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/hot/cache_filler.h` | Stands |
+| [a-cache-of-real-size](a-cache-of-real-size.md) | 2027-01-07 | A version waits for large caches, which refill by checksum. | `src/control/cache_warming.h`, `src/hot/cache_filler.h` | **0.3.0:** stands, but after a small delta [caches are told what changed](telling-caches-what-changed.md) |
 | [tracing-a-cut-over](tracing-a-cut-over.md) | 2027-01-07 | Clients prepare one by one and switch together; catalogs go out in turns. | `src/model/version_news.h`, `src/control/leader.h` | Stands, at [the leader's moment](one-moment-for-a-cut-over.md) |
 | [cut-over-grace](cut-over-grace.md) | 2027-01-07 | Servers tell of a version before they require it. | `src/model/version_news.h` | Stands, with [other times](one-moment-for-a-cut-over.md) |
 | [cut-over-stalls](cut-over-stalls.md) | 2027-01-05 | Catalogs were paced by host. | Gone | Replaced by [turns](tracing-a-cut-over.md) |
@@ -172,7 +173,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [one-catalog](one-catalog.md) | 2027-01-05 | One catalog, to which each node fits its disk. | `src/protocol/catalog.h`, `src/control` | Stands, sent as [patches](catalog-changes.md) |
-| [whole-copies](whole-copies.md) | 2027-01-09 | A publish waits for a third copy while that advances. | `src/control/durability.h` | Stands |
+| [whole-copies](whole-copies.md) | 2027-01-09 | A publish waits for a third copy while that advances. | `src/control/durability.h` | **0.3.0:** stands, unless a delta [asks for two copies](two-copies.md) |
 | [spares-by-default](spares-by-default.md) | 2027-01-10 | The chart runs a spare in each zone. | `deploy/helm/sheaf` | Stands |
 | [inherited-holders](inherited-holders.md) | 2027-01-09 | Holders pass from version to version, and a lost one is replaced. | `src/control/holders.h` | Stands |
 | [one-test-of-fitness](one-test-of-fitness.md) | 2027-01-09 | One function says which nodes may take a duty. | `src/control/seating.h` | Stands |
@@ -214,7 +215,7 @@ date, and [the manual](../README.md#documentation) of today's. [experiments/](..
 | [rerun-deltas](rerun-deltas.md) | 2027-01-10 | A model remembers its last deltas exactly, and of the rest only the latest time. | `src/control/reruns.h` | Stands |
 | [exact-seals](exact-seals.md) | 2027-01-09 | A seal's names are exact, and it records the times by which a publish judges its files. | `src/input/seal_check.h`, `src/input/sums_file.h` | Stands |
 | [inputs-that-look-alike](inputs-that-look-alike.md) | 2027-01-09 | Input with two meanings is refused, unless one is an ordinary save. | `tests/bugs` | Stands |
-| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | Stands, [without its guesses](bugs/ids-in-settings.md), and [loosened for IDs](declared-numbering.md) |
+| [input-rule](input-rule.md) | 2027-01-07 | A publish reads everything, or refuses it. | `src/input` | **0.3.0:** [loosened for IDs](declared-numbering.md), and otherwise stands [without its guesses](bugs/ids-in-settings.md) |
 | [parquet-records](parquet-records.md) | 2027-01-07 | A Parquet folder's own records are obeyed. | `python/sheaf` | Stands |
 | [declared-numbering](declared-numbering.md) | 2027-01-10 | Only what has a value for each row is taken for IDs, and `--numbered` settles the rest. | `src/input/bystanders.h` | Stands |
 | [casting](casting.md) | 2027-01-10 | Rows are converted a chunk at a time, between any source and any use, with PyTorch's bits. | `src/input/conversion.h`, `src/input/float_rows.h` | Stands |

@@ -70,7 +70,7 @@ All stored data survives, and running clients keep working. From `58e08e7`, take
 | Call C's `sheaf_describe_table` or `sheaf_metadata` | They fail in doubt. Call the `_marked` forms to start beside a lone survivor. |
 | Give Java's `lookupAsync` a buffer of a confined `Arena` | Use a shared one. |
 | Construct Java's or Go's `Table` or `Metadata` | Add the field for the mark. |
-| Seal a [reused folder](../docs/reference/input-files.md#reused-folders) after rewriting or adding only some files of a table or a delta | Pass `--as-is`, `--skip ids.npy:time` for IDs that stay, or `--skip land:time` for partitions such as `land=fr`. A save below an older seal needs its own. |
+| Seal a [reused folder](../src/input/README.md#reused-folders) after rewriting or adding only some files of a table or a delta | Pass `--as-is`, `--skip ids.npy:time` for IDs that stay, or `--skip land:time` for partitions such as `land=fr`. A save below an older seal needs its own. |
 | Seal sparse files, parts that were written over 30 minutes apart or after their `_SUCCESS`, a folder that has lost a table or a file of one since its last seal, or one with another tool's outdated or partial `SHA256SUMS` | Pass `--as-is`. |
 | Send a delta's old files under a new seal or `_SUCCESS`, after its table has changed | Pass `--skip '*:time'`. |
 | Publish a sealed table with both fewer files and fewer rows | Pass `--allow-shrink`, unless its names have totals. |

@@ -4,7 +4,7 @@
 
 ## The problem
 
-[The first table](where-the-time-goes.md) has 0.2.0 at about five times its hardware's floor on one machine, and collapsing at a twentieth of the brief's rate on many.
+[The first table](where-the-time-goes.md) has 0.2.0 at about five times its hardware's floor on one machine, and collapsing at a twentieth of the target rate on many.
 Its read path had grown a rule for each bug. A healthy lookup passed 15 classes, and `engine` and `calls` had 239 constants. Hedges, failover, probes,
 detours and second opinions each had timers of their own for one question: what do I lack, and whom do I ask next?
 

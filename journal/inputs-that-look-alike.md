@@ -22,7 +22,7 @@ Each row is two runs in which Sheaf sees the same bytes, names, times and catalo
 | A trace through another thread | A model multiplies by a constant NumPy array, while another thread serves lookups. | That thread copies its rows into the array. Sheaf gets the same calls, and none from the traced thread. | `sheaf.torch.Embeddings`. |
 | Unequal batches | Two users and two ads have the lengths `[1, 1, 1, 1]`. | One user and three ads have them too. | `batch_sizes`, which `sheaf.torch` lacks. Lengths that do not divide, and nested ones, are refused. |
 
-In the next pairs the refusal is the lesser harm, and [the manual](../docs/reference/input-files.md#reused-folders) has the flag. `test_saves.py` tries most of them, with and without it.
+In the next pairs the refusal is the lesser harm, and [the rules](../src/input/README.md#reused-folders) have the flag. `test_saves.py` tries most of them, with and without it.
 
 | Sheaf sees | The sound run | The broken run |
 |---|---|---|

@@ -29,5 +29,5 @@ An upgrade from 0.2.0 adds the pods, and waits for them if there is no room. The
 | 5 | 140 to 260 | Only the steps that count pods, with no checked load: a drain, growth, a refused rollback, the last replicas, a restore, a new start and the new step. All passed. |
 | 6 | About 100 | The bad upgrade passed. Then the new step ran with `sparesPerZone: 0`, and failed as it should: no node had the version. |
 
-So **no whole run has passed with spares.** The sandbox is one control group, which gets one process's share of busy cores, and that is the likely cause of runs 2 to 4.
+So **no whole run has passed with spares.** The test's Kubernetes is one control group, which gets one process's share of busy cores, and that is the likely cause of runs 2 to 4.
 Four steps were never reached: replacing a member of etcd, the two on certificates, and deleting every pod.

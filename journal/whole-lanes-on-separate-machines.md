@@ -107,7 +107,7 @@ By the rule for one machine every run is void, since hosts withheld 6 to 10% of 
 | 7 | 500,000 | 100 | 6 s | 58.1, or **290,000/s** | | 1.9 | 70.6; 4.5 | 80; late | 23.6 | 22.9 | 90% of the peak: met |
 | 8 | 150,000 | 100 | 22 s, a zone lost for 11 | **98.88** | | 79.3 | 99.96; 89.9 | 7.0; late | 0.4 | 94.6 | 99: **missed** |
 
-- Row 7 is twice the brief's rate, but only 1.8 times row 6's goodput. Its worst second had 251,000 on time.
+- Row 7 is twice the target rate, but only 1.8 times row 6's goodput. Its worst second had 251,000 on time.
 - The zone took 75 nodes, a router and a controller that did not lead. Its rankers lived. The four seconds before the loss had 98.9%, and the worst one after it 97.7%. So the hosts cost more than the zone did. 25 lookups ended as `unavailable`.
 - **A delta took 11.8, 13.1 and 13.4 s to reach every ranker**, where the gate allows 8. See [below](#why-a-delta-is-late).
 - At 2.4 billion rows of 256 B, `sheaf plan` gives each of these nodes 132 GB for one version, and a limit of 295 GB. At 180 x 3 on the default plan that is 6.6 and 15 GB. The answers would be four times as large too, which was not run.

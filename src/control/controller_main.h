@@ -5,7 +5,7 @@
 
 namespace sheaf {
 
-// Runs a controller until SIGTERM or SIGINT. docs/operate/operations.md lists the settings.
+// Runs a controller until SIGTERM or SIGINT. docs/reference/settings.md lists the settings.
 Status RunController(const ConfigFile& file);
 
 }  // namespace sheaf

@@ -1,4 +1,4 @@
-// The two formats of the list of copies. docs/internals/storage-format.md describes them.
+// The two formats of the list of copies. README.md describes them.
 #pragma once
 
 #include <cstdint>

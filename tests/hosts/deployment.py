@@ -1,4 +1,4 @@
-"""A cluster deployed as docs/operate/operations.md says: from configuration files, with TLS, self-placed."""
+"""A cluster deployed as docs/operate/deploying.md says: from configuration files, with TLS, self-placed."""
 
 import itertools
 from pathlib import Path
