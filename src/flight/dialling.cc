@@ -175,8 +175,9 @@ void Dialling::Advance(Time now) {
   const size_t most = MostLinks(now);
   const size_t room = std::min(
       {routers_serve ? room_.usual : SIZE_MAX, most - (most / 8), counts_.MostLinksAheadOfNeed(now)});
+  // A link that is no longer wanted must leave room for one that is.
   for (PeerId peer = 0; peer < links_.size(); ++peer) {
-    if (IsLinked(peer)) Sweep(peer, counts_.links > room, now);
+    if (IsLinked(peer)) Sweep(peer, counts_.links + (links_[peer].is_wanted ? 0 : 1) > room, now);
   }
   DialNodes(room, now);
 }

@@ -18,7 +18,7 @@ class DiallingTest : public testing::Test, private Transport {
  protected:
   static constexpr PeerId kLane = 30, kShards = 120, kReplicas = 3, kRouter = kShards * kReplicas;
 
-  DiallingTest() {
+  explicit DiallingTest(Dialling::Room room = {}) : dialling_(*this, contacts_, room, 1) {
     auto peers = std::make_shared<std::vector<Peer>>(kRouter + tuning::kRoutersKept);
     for (PeerId peer = 0; peer < peers->size(); ++peer)
       (*peers)[peer] = {.info = {.name = Cat(peer)},
@@ -88,7 +88,7 @@ class DiallingTest : public testing::Test, private Transport {
   Hedging hedging_;
   Pacing pacing_{1};
   Contacts contacts_{*this, hedging_, pacing_, /*defences=*/true, 1};
-  Dialling dialling_{*this, contacts_, {}, 1};
+  Dialling dialling_;
 };
 
 TEST_F(DiallingTest, AnIdleClusterIsLinkedAtOnce) {
@@ -156,6 +156,21 @@ TEST_F(DiallingTest, AZoneThatIsCutOffLeavesTheOthersInReach) {
   Want(kLane);
   Wait(3s);
   EXPECT_THAT(LinksToEach(0, kLane), Each(2));
+}
+
+class NarrowDiallingTest : public DiallingTest {
+ protected:
+  NarrowDiallingTest() : DiallingTest({.usual = (kLane * kReplicas) + tuning::kRoutersKept, .most = 1000}) {}
+};
+
+TEST_F(NarrowDiallingTest, LinksThatCallsOnceNeededGiveTheirRoomBackToTheLanesSpares) {
+  Want(kLane);
+  Wait(3s);
+  ASSERT_THAT(LinksToEach(0, kLane), Each(kReplicas));
+  Wait(10ms, /*calls_all=*/true);
+  ASSERT_THAT(LinksToEach(0, kLane), Each(Lt(kReplicas)));
+  Wait(10s);
+  EXPECT_THAT(LinksToEach(0, kLane), Each(kReplicas));
 }
 
 }  // namespace
