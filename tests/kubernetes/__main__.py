@@ -15,7 +15,7 @@ import numpy as np
 import sheaf
 from tests.checker.service import ROOT, seats_of
 from tests.interfaces.grpc_caller import exit_without_clean_up
-from tests.kubernetes import mishaps
+from tests.kubernetes import mirroring, mishaps
 from tests.kubernetes.load import ROWS, Load, read_with_the_last_release, rows_of
 from tests.kubernetes.release import (
     LAST_RELEASE,
@@ -258,6 +258,9 @@ class Life:
         run("kubectl", "rollout", "status", "statefulset/sheaf-etcd", TIMEOUT)
         assert not before & identities("etcd")
 
+    def follow_another_cluster_and_fail_over(self) -> None:
+        mirroring.follow_another_cluster_and_fail_over(self.release)
+
     def delete_every_pod(self) -> None:
         restarts = {
             name: pod["status"]["containerStatuses"][0]["restartCount"] for name, pod in pods().items()
@@ -379,6 +382,7 @@ def live(life: Life) -> None:
         load.check(life.contents)
     load.end()
     print(f"No lookup failed, and these were right: {dict(load.answers)}")
+    do(life.follow_another_cluster_and_fail_over)
     do(life.delete_every_pod)
     do(life.restart_the_last_replicas_alone)
     do(life.restore_snapshots)
