@@ -103,6 +103,11 @@ Neither run broke a promise, and the copy caught up whenever it was awaited. A r
 
 Seed 2, with 35 faults and 22,348 answers, broke none on the final code either. The two changes were not measured apart. The record has no wiped disk, restore or accepted loss: only unit tests show that a mirror then refuses.
 
+## On real pods
+
+`tests/kubernetes/mirroring.py` has the chart's mirror follow a cluster with another authority: a whole copy, and then a delta and an erasure after its pod was deleted. It then empties `mirror.models` and publishes.
+It passed on its second run, as one of seven steps of `make test-kubernetes`. In the first, the source's certificate covered only `default`. The mirror said so and exited, and the manual now says whose rights it needs.
+
 ## A floor in the source's terms
 
 | Option | Verdict |
@@ -111,7 +116,13 @@ Seed 2, with 35 faults and 22,348 answers, broke none on the final code either. 
 | Each call carries the source's floor | A new field in the read path, for something that happens once in an outage. |
 | **The client turns it into a local floor, from its view** | **Chosen.** Afterwards a lookup pays two atomic loads. |
 
-Until the view has such a version, lookups fail at once and refresh it. They do not wait until their deadline, as for a local floor.
+**A wrong choice.** At first a lookup failed at once while the view had no such version. But a client that stands by is idle, and its view is as old as its last poll.
+So its first lookups after a fail-over were refused by a copy that was current, even after `sheaf mirror` had returned. The test had retried until one passed.
+
+| While the view has no such version | Verdict |
+|---|---|
+| Wait for a later version, as for a local floor | If the copy does lag, each lookup takes up to a second to fail, and asks every node. Not built. |
+| **Send the lookup, which learns the current version as any does, and judge the floor afterwards** | **Chosen.** If it is met, the lookup is repeated with the local floor, which happens once in a fail-over. If not, it fails after one round trip. |
 
 ## A new shard count in a rebuild
 

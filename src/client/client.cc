@@ -279,10 +279,10 @@ class OrderedClient final : public Client, public ClusterReader {
     const CallsUnderWay::Call call(*calls_);
     const UseReserve reserve;
     if (!Admit(process_, done)) return;
-    if (const Status settled = SettleSource(); !settled.ok()) return Refuse(settled, done);
+    std::shared_ptr<SourceFloor> unmet = SettleSource().ok() ? nullptr : source_;
     Request floored = request;
-    floored.min_version = std::max(request.min_version, source_.local());
-    LookupInOrder(*engine_, *gate_, floored, std::move(done), caller_waits);
+    floored.min_version = std::max(request.min_version, source_->local());
+    LookupInOrder(*engine_, *gate_, std::move(unmet), floored, std::move(done), caller_waits);
   }
   Result<VersionInfo> Describe() override { return DescribeUnless({}); }
   Result<VersionInfo> DescribeUnless(const InterruptHook& interrupted) override {
@@ -291,7 +291,7 @@ class OrderedClient final : public Client, public ClusterReader {
       SHEAF_ASSIGN(const VersionRead current, AskForCurrent(*engine_, interrupted));
       SHEAF_TRY(WithReserve([&] { return SettleSource(); }));
       for (;;) {
-        const uint64_t floor = std::max({current.number, gate_->newest_seen(), source_.local()});
+        const uint64_t floor = std::max({current.number, gate_->newest_seen(), source_->local()});
         SHEAF_ASSIGN(VersionInfo info, DescribeVersion(engine_->directory(), 0, floor));
         info.in_doubt = current.in_doubt;
         if (PassesGate(*gate_, info.version, engine_->OwnsThisThread())) return info;
@@ -302,13 +302,13 @@ class OrderedClient final : public Client, public ClusterReader {
   Result<std::string> source_floor() override {
     return UnlessOutOfMemory([&]() -> Result<std::string> {
       SHEAF_TRY(process_.Check());
-      return source_.Name(floor(), *engine_->directory().view());
+      return source_->Name(floor(), *engine_->directory().view());
     });
   }
   Status RequireSource(std::string_view floor) override {
     return UnlessOutOfMemory([&]() -> Status {
       SHEAF_TRY(process_.Check());
-      return source_.Raise(floor);
+      return source_->Raise(floor);
     });
   }
   std::unique_ptr<Reader> Snapshot(uint64_t version) override {
@@ -329,15 +329,15 @@ class OrderedClient final : public Client, public ClusterReader {
 
  private:
   Status SettleSource() {
-    if (source_.is_settled()) return {};
+    if (source_->is_settled()) return {};
     Directory& directory = engine_->directory();
-    Status settled = source_.Settle(*directory.view());
+    Status settled = source_->Settle(*directory.view());
     if (!settled.ok()) directory.Refresh();
     return settled;
   }
 
   const ProcessGuard process_;
-  SourceFloor source_;
+  const std::shared_ptr<SourceFloor> source_ = std::make_shared<SourceFloor>();
   // All three are owned. Callbacks may still use them while they are being destroyed.
   VersionGate* const gate_;
   CallsUnderWay* const calls_ = new CallsUnderWay;

@@ -7,7 +7,7 @@ import subprocess
 import urllib.request
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 import pytest
@@ -307,7 +307,6 @@ def test_a_floor_in_the_sources_terms_refuses_older_content(regions: Regions) ->
         with pytest.raises(sheaf.VersionUnavailableError):
             far.describe()
         regions.mirror().json()
-        assert eventually(lambda: read(far))
         assert read(far) == row[1]
 
         # It holds after the copy has taken over.
@@ -315,6 +314,25 @@ def test_a_floor_in_the_sources_terms_refuses_older_content(regions: Regions) ->
         assert lookup(copy, f"{name}:{second}").json()["version"] == own
         assert far.describe().version == own
         assert far.source_floor == f"{name_of(copy)}:{own}"
+
+
+@pytest.mark.parametrize("path", ["routers", "direct"])
+def test_an_idle_client_that_fails_over_is_not_refused_by_a_copy_that_is_current(
+    regions: Regions, path: Literal["routers", "direct"]
+) -> None:
+    """Its view is as old as its last poll. Every other version brings a table that the last one lacks."""
+    source, copy = regions.source, regions.copy
+    model = regions.model = source.model = copy.model = f"idle-{path}"
+    source.publish({"t0": new_rows([1])})
+    regions.mirror().json()
+    name = name_of(source)
+    with sheaf.Client(copy.path, model=model, path=path) as far:
+        for step in range(1, 7):
+            table, row = f"t{step // 2}", new_rows([1])
+            version = source.publish({table: row})
+            regions.mirror().json()
+            far.require_source(f"{name}:{version}")
+            assert far.lookup({table: [1]}, deadline_ms=20_000)[table].tobytes() == row[1]
 
 
 def test_several_mirrors_share_a_large_version_and_outlive_one_of_theirs(regions: Regions) -> None:
