@@ -376,6 +376,28 @@ TEST_F(DirectoryAfterRestores, SoDoesOneThatReachesOnlyARouter) {
   ExpectToFollowEach({.routers = {node_.address()}});
 }
 
+TEST_F(DirectoryAfterRestores, ANewClientWaitsForARestoredNodeThatHasNoViewYet) {
+  FakeNode router("router", Role::kRouter);
+  router.SetFounding(kOld);
+  router.SetHealth(Health::kCutOff);
+  router.SetView({.cluster = kOld, .published = 9, .released = 9});
+  router.refuses_views = node_.refuses_views = true;
+  Become({"", kNew, {kOld}}, 5);
+  Start({.seeds = {node_.address()}, .routers = {router.address()}});
+  ASSERT_TRUE(Eventually([&] { return node_.views_asked > 0; }));
+
+  router.refuses_views = false;
+  ASSERT_TRUE(Eventually([&] {
+    const Status synced = directory_->Sync(10ms);
+    return synced.ok() || synced.message().find("replaced in a restore") != std::string::npos;
+  }));
+  ASSERT_EQ(directory_->view(), nullptr);
+
+  node_.refuses_views = false;
+  ASSERT_EQ(directory_->Sync(60s).message(), "");
+  EXPECT_EQ(directory_->view()->cluster, kNew);
+}
+
 TEST_F(DirectoryAfterRestores, AModelThatTheSnapshotsLackIsSaidToBeLost) {
   node_.SetFounding(kOld);
   node_.SetView(ViewOf("ctr", 1, 5, 5));

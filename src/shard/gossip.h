@@ -50,6 +50,8 @@ class Gossip {
   void OnOtherCluster(const std::string& address, bool is_heir);
   // As in Heartbeat.
   bool HasMetHeir() const { return heir_among_seeds_ || link_.refused_by_heir(); }
+  // Whether a cluster that was restored from its own has both a seed and the leader.
+  bool heir_has_taken_over() const { return heir_among_seeds_ && link_.refused_by_heir(); }
 
   // Whether, since it started, the node has compared its catalog with a proven leader's or a peer's, or has
   // tried and found nobody. Until then it may be on an old disk, and must not tell readers what is current.
@@ -69,10 +71,8 @@ class Gossip {
   // For the leader, whose publishes must outwait the peers that this node has kept from saying so.
   LeasedVersions leased() const { return leases_.Outstanding(context_.host.Now()); }
   // Whether one of the seeds, which the configuration names, has lately shown itself to be of its cluster,
-  // and its heir does not have both another seed and the leader.
-  bool seed_agrees() const {
-    return context_.host.Now() < seed_agrees_until_ && !(heir_among_seeds_ && link_.refused_by_heir());
-  }
+  // and its heir has not taken over.
+  bool seed_agrees() const { return context_.host.Now() < seed_agrees_until_ && !heir_has_taken_over(); }
 
  private:
   static constexpr uint32_t kMostLonelyRounds = 3;

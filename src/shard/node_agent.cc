@@ -128,6 +128,14 @@ void NodeAgent::OnOtherCluster(const std::string& address, const ClusterId& thei
   const bool is_heir = theirs.DescendsFrom(catalogs_.known().stamp.cluster);
   link_.OnOtherCluster(address, is_heir, why);
   gossip_.OnOtherCluster(address, is_heir);
+  Serve(servable_);
+}
+
+// A router that has outlived the cluster still has its view, and would pass discarded rows to new callers.
+void NodeAgent::Serve(const ShardStore* store) {
+  servable_ = store;
+  const bool was_left_out = !link_.refusal().ok() && gossip_.heir_has_taken_over();
+  read_path_.Serve(was_left_out ? nullptr : store);
 }
 
 // Whether the node's catalog is one that readers may be told of.
@@ -163,6 +171,7 @@ std::optional<Bytes> NodeAgent::TryView(const Bytes& request) const {
 }
 
 void NodeAgent::Declare() {
+  Serve(servable_);
   read_path_.models().Learn(catalogs_.known(), holdings_ != nullptr ? holdings_->copies.uncatalogued()
                                                                     : std::span<const Manifest>());
   // Before the news of a version, which sends readers for its view.
@@ -327,7 +336,7 @@ void NodeAgent::ServeWhileLoading() {
   const auto is_loaded = [&](const CopyKey& key) { return half_loaded_->Find(key) != nullptr; };
   const bool serves = std::ranges::none_of(ListDuties(catalog, context_.name()), is_wrong);
   read_path_.misses().Learn(catalog, [](const Uid&) { return true; }, {});
-  read_path_.Serve(serves ? half_loaded_.get() : nullptr);
+  Serve(serves ? half_loaded_.get() : nullptr);
   serves_while_loading_ = serves && std::ranges::all_of(CurrentCopies(catalog, context_.name()), is_loaded);
 }
 
@@ -338,7 +347,7 @@ void NodeAgent::LoadRest() {
         // Reconcile compares the other copies with the catalog before readers can find them.
         const std::vector<CopyKey> copies = half_loaded_->List();
         context_.host.Note(Cat("loaded ", copies.size(), " copies"));
-        read_path_.Serve(nullptr);
+        Serve(nullptr);
         half_loaded_->ShowRest();
         holdings_ = std::make_unique<Holdings>(*this, std::move(half_loaded_), copies);
         if (const DraftOutcome* last = LastDisagreement(catalogs_.known()))
@@ -406,7 +415,7 @@ void NodeAgent::Reconcile() {
   holdings.copies.Reconcile();
   read_path_.misses().Learn(catalogs_.known(), std::bind_front(&CopyKeeper::Holds, &holdings.copies),
                             holdings.copies.uncatalogued());
-  read_path_.Serve(holdings.copies.has_wrong_copy() ? nullptr : holdings.store.get());
+  Serve(holdings.copies.has_wrong_copy() ? nullptr : holdings.store.get());
   CheckMemoryAfterDisagreement();
   holdings.intake.Reconcile();
   holdings.catch_up.Review();

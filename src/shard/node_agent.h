@@ -70,6 +70,8 @@ class NodeAgent {
   void Load();
   void LoadRest();
   void ServeWhileLoading();
+  // Or nothing, if it is null.
+  void Serve(const ShardStore* store);
   void TendUnreadRecords();
   Status DiskRefusal() const;
   bool IsHeldCandidate(const CopyReport& copy) const;
@@ -125,8 +127,9 @@ class NodeAgent {
   bool load_begun_ = false;
   Status load_failure_;
   std::unique_ptr<ShardStore> half_loaded_;  // it has the current versions, and is loading the others
-  bool serves_while_loading_ = false;        // every current version that it should
-  std::unique_ptr<Holdings> holdings_;       // null until the store is loaded
+  const ShardStore* servable_ = nullptr;
+  bool serves_while_loading_ = false;   // every current version that it should
+  std::unique_ptr<Holdings> holdings_;  // null until the store is loaded
 };
 
 }  // namespace sheaf

@@ -27,16 +27,43 @@ bool FirstViews::RestsOnOneNode() const {
 }
 
 bool FirstViews::NeedsSecondOpinion() const {
-  return RestsOnOneNode() || std::ranges::any_of(offers_, [&](const auto& offer) {
-           return offer.second.view.cluster != offers_.begin()->second.view.cluster;
-         });
+  if (offers_.empty()) return false;
+  const ClusterId first = offers_.begin()->second.view.cluster_id();
+  const auto differs = [&](const auto& offer) { return offer.second.view.cluster != first.founding; };
+  const auto is_a_router_in_doubt = [](const auto& offer) {
+    return offer.second.source == Source::kRouter && !offer.second.has_lease;
+  };
+  return RestsOnOneNode() || std::ranges::any_of(offers_, differs) ||
+         std::ranges::all_of(offers_, is_a_router_in_doubt) || !CheckNotReplaced(first).ok();
+}
+
+// Nothing says which of two restores of the same snapshots came later. But routers outlive theirs.
+Status FirstViews::CheckNotReplaced(const ClusterId& cluster) const {
+  bool has_node = false;
+  for (const auto& [address, offer] : offers_) {
+    if (offer.view.cluster != cluster.founding) continue;
+    if (offer.has_lease || offer.source == Source::kController) return {};
+    has_node |= offer.source == Source::kNode;
+  }
+  for (const auto& [address, other] : greetings_) {
+    const bool is_kin = other.origin() == cluster.origin() && other.Contradicts(cluster) &&
+                        !cluster.DescendsFrom(other.founding);
+    if (other.DescendsFrom(cluster.founding) || (is_kin && !has_node)) {
+      return Error(Code::kUnavailable, "cluster ", cluster.founding, " has been replaced in a restore, and ",
+                   address, " of cluster ", other.founding, " does not serve yet");
+    }
+  }
+  return {};
 }
 
 Result<View> FirstViews::Decide() {
-  std::map<std::string, Offer> offers = std::exchange(offers_, {});
+  std::map<Uid, Status> verdicts;
   std::set<Uid> replaced;
-  for (const auto& [address, offer] : offers)
+  for (const auto& [address, offer] : offers_) {
+    verdicts[offer.view.cluster] = CheckNotReplaced(offer.view.cluster_id());
     replaced.insert(offer.view.ancestors.begin(), offer.view.ancestors.end());
+  }
+  std::map<std::string, Offer> offers = std::exchange(offers_, {});
   for (const auto& [address, offer] : offers) {
     if (offer.source == Source::kController || (offer.source == Source::kNode && offer.has_lease))
       replaced.erase(offer.view.cluster);
@@ -64,6 +91,7 @@ Result<View> FirstViews::Decide() {
     }
     if (GetViewRequest::Knowing(newest->second.view).IsOlderThan(view)) newest = offer;
   }
+  SHEAF_TRY(verdicts[newest->second.view.cluster]);
   return std::move(newest->second.view);
 }
 

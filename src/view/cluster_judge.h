@@ -21,16 +21,18 @@ class FirstViews {
   // With its `name`, a server that answers at several addresses counts once.
   void Add(const std::string& address, Source source, View view, const std::string& name = "",
            bool has_lease = false);
+  // A restored server greets with its cluster before it has a view to give. This outlasts Decide().
+  void OnHello(const std::string& address, const ClusterId& cluster) { greetings_[address] = cluster; }
   bool empty() const { return offers_.empty(); }
   // One shard node alone may have another cluster's disk.
   bool RestsOnOneNode() const;
-  // Whether to ask all seeds and the leader before deciding: in that case, or if the views are of several
-  // clusters.
+  // Whether to ask all seeds and the leader before deciding: in that case, if the views are of several
+  // clusters or of one that seems to have been replaced, or if all are from routers in doubt.
   bool NeedsSecondOpinion() const;
   // Empties it, and gives the newest. A cluster does not count beside one that was restored from it, unless
   // it still has a leader or a node under lease. Routers may have outlived their cluster, so they count only
   // if nobody else does. It is an error if those that count disagree, unless a leader with proof sides with a
-  // seed.
+  // seed. So it is if all who offer the chosen one are in doubt, and its replacement has greeted the reader.
   Result<View> Decide();
 
  private:
@@ -41,7 +43,10 @@ class FirstViews {
     bool has_lease;
   };
 
+  Status CheckNotReplaced(const ClusterId& cluster) const;
+
   std::map<std::string, Offer> offers_;
+  std::map<std::string, ClusterId> greetings_;
 };
 
 // The answers to one round of asking every address that a bound reader knows.

@@ -84,6 +84,44 @@ TEST(FirstViews, ButNotOverOneThatStillHasALeaderOrALease) {
   }
 }
 
+TEST(FirstViews, SoDoesOneThatHasOnlyGreetedUnlessTheOldIsVouchedFor) {
+  for (const Source source : {Source::kNode, Source::kRouter}) {
+    FirstViews views;
+    views.OnHello("restored", kGrandchild);
+    for (const bool has_lease : {false, false, true}) {
+      for (const char* old : {"old-1", "old-2"}) views.Add(old, source, ViewOf(kChild), "", has_lease);
+      EXPECT_EQ(views.NeedsSecondOpinion(), !has_lease);
+      EXPECT_EQ(views.Decide().ok(), has_lease);
+    }
+  }
+}
+
+TEST(FirstViews, AnotherRestoresGreetingRulesOutOnlyARoutersWord) {
+  for (const Source source : {Source::kNode, Source::kRouter}) {
+    FirstViews views;
+    views.OnHello("second", kSecondChild);
+    views.Add("first", source, ViewOf(kChild));
+    EXPECT_EQ(views.Decide().ok(), source == Source::kNode);
+  }
+}
+
+TEST(FirstViews, TheGreetingOfAnAncestorAStrangerOrABlankNodeRulesOutNothing) {
+  for (const ClusterId& other : {kOriginal, kChild, ClusterId{"ads", {9, 9}}, ClusterId{"ads"}}) {
+    FirstViews views;
+    views.OnHello("other", other);
+    views.Add("router", Source::kRouter, ViewOf(kChild));
+    EXPECT_TRUE(views.Decide().ok());
+  }
+}
+
+TEST(FirstViews, RoutersAloneNeedASecondOpinionIfAllAreInDoubt) {
+  FirstViews views;
+  views.Add("router-1", Source::kRouter, ViewOf(kOld, 1));
+  EXPECT_TRUE(views.NeedsSecondOpinion());
+  views.Add("router-2", Source::kRouter, ViewOf(kOld, 1), "", /*has_lease=*/true);
+  EXPECT_FALSE(views.NeedsSecondOpinion());
+}
+
 TEST(FirstViews, ALeaderWithProofDecidesBetweenSeeds) {
   for (const bool has_proof : {false, true}) {
     FirstViews views;

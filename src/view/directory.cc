@@ -398,7 +398,10 @@ void Directory::Ask(const std::string& address) {
 
 void Directory::OnHello(const std::string& address, const Hello& hello) {
   greeted_[address] = {SourceOf(hello), hello.name};
-  if (!is_bound()) FindServers();  // Dialling a name has looked it up.
+  if (!is_bound()) {
+    first_views_.OnHello(address, hello.cluster);
+    FindServers();  // Dialling a name has looked it up.
+  }
   moved_seeds_.OnHello(address, hello.name);
 }
 
@@ -527,6 +530,7 @@ void Directory::DecideFirstViews() {
   Result<View> view = first_views_.Decide();
   Status status = view.status();
   if (status.ok()) {
+    first_views_ = {};
     if (chooses_cluster_) security_.identity().SetFounding(view->cluster, view->ancestors);
     if (!RunsWithinMemory([&] { Adopt(*std::move(view)); })) status = Error(Code::kNoSpace, "out of memory");
   }

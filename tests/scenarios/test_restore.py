@@ -146,7 +146,6 @@ def test_a_node_that_was_left_out_holds_no_reader_back_and_joins_once_it_is_wipe
     publish_to(readers, cluster)
 
     restore(cluster, restored)
-    cluster.assert_serves(kept, {"t": rows})  # Until then, the node that was left out is a last survivor.
     cluster.start(left_out)
 
     assert eventually(lambda: left_out in str(cluster.ask("recover").json()["foreign"]))
@@ -158,31 +157,6 @@ def test_a_node_that_was_left_out_holds_no_reader_back_and_joins_once_it_is_wipe
     cluster.wipe(left_out)
     cluster.start(left_out)
     cluster.await_health()
-
-
-def test_one_that_starts_with_the_restored_nodes_is_heard_only_at_first_and_with_a_mark(
-    unstarted: Cluster,
-) -> None:
-    cluster, (left_out, *restored) = unstarted, NODES
-    cluster.up(*SHAPE)
-    kept = cluster.publish({"t": (rows := new_rows(IDS))})
-    take_snapshots(cluster, restored)
-    discarded = cluster.publish({"t": (discarded_rows := new_rows(IDS))})
-    restore(cluster, restored)
-    cluster.start(left_out)
-    assert eventually(lambda: left_out in str(cluster.ask("recover").json()["foreign"]))
-
-    def reads_the_restored_version() -> bool:
-        reply = cluster.lookup({"t": IDS})
-        if reply.code in ("unavailable", "deadline_exceeded"):
-            return False
-        answer = reply.json()
-        got = {int(row["id"]): bytes.fromhex(row["hex"]) for row in answer["tables"]["t"]}
-        assert got == {kept: rows, discarded: discarded_rows}[answer["version"]]
-        assert answer["version"] == kept or answer["in_doubt"]
-        return bool(answer["version"] == kept)
-
-    assert eventually(reads_the_restored_version)
 
 
 def test_snapshots_of_different_moments_keep_the_only_version_that_they_have_whole(

@@ -224,6 +224,20 @@ TEST_F(NodeLeaseTest, NodesThatWereLeftOutOfARestoreGiveWayToIt) {
   EXPECT_EQ(CountUnmarked(), 3);
 }
 
+// A router that has outlived the cluster needs no view to call it.
+TEST_F(NodeLeaseTest, OneWhoseHeirHasASeedAndTheLeaderGivesNoRows) {
+  const ClusterId heir{.founding = {2, 2}, .ancestors = {catalog().stamp.cluster}};
+  const Uid version = catalog().versions.back().manifest.identity;
+  const std::string row = Read(2, version);
+  nodes_[2]->MeetOtherCluster("host-a", heir);
+  EXPECT_EQ(Read(2, version), row);
+  nodes_[2]->MeetOtherCluster("nobody", heir);
+  EXPECT_EQ(Read(2, version), kRefused);
+  Lead();
+  EXPECT_EQ(Read(2, version), row);
+  EXPECT_NE(row, kRefused);
+}
+
 TEST_F(NodeLeaseTest, ANodeIsNotASeedThatAgreesWithItself) {
   for (const size_t node : {0, 1, 2}) nodes_[node]->Kill(/*power_cut=*/false);
   network_.Listen("host-a", life_, [this](uint16_t type, const Bytes& request, const ReplyTask& reply) {

@@ -188,7 +188,12 @@ Status NodeProbe::Bind(std::map<std::string, View>& offers, const GetViewRequest
     const Hello& server = hellos_.at(address);
     first.Add(address, SourceOf(server), view, server.name, !MayBeStale(healths_.at(address)));
   };
+  const auto add_hellos = [&] {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [address, hello] : hellos_) first.OnHello(address, hello.cluster);
+  };
   for (const auto& [address, view] : offers) add(address, view);
+  add_hellos();
   if (first.NeedsSecondOpinion()) {
     std::vector<Call> calls;
     for (const std::string& address : FindControllers()) {
@@ -199,6 +204,7 @@ Status NodeProbe::Bind(std::map<std::string, View>& offers, const GetViewRequest
       const Result<std::optional<View>> view = ReadView(replies[i], request);
       if (view.ok()) add(calls[i].address, view->value_or(View()));
     }
+    add_hellos();
   }
   if (!first.empty()) {
     SHEAF_ASSIGN(const View chosen, first.Decide());
