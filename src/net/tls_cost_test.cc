@@ -1,9 +1,10 @@
 // What keeps TLS cheap in a crowd of new connections.
 #include <gtest/gtest.h>
+#include <openssl/ssl.h>
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <future>
+#include <semaphore>
 
 #include "base/file.h"
 #include "base/status.h"
@@ -51,6 +52,9 @@ class CrowdTest : public TlsCostTest {
     }
   }
 
+  using Permits = std::counting_semaphore<>;
+
+  Permits permits_{0};
   std::vector<Fd> callers_;
   EventLoop loop_{"test"};
   Server server_{loop_, security_};
@@ -69,18 +73,20 @@ TEST_F(CrowdTest, ThoseWhoHaveGivenUpCostNoHandshake) {
 }
 
 TEST_F(CrowdTest, TheNewestDoesNotWaitForTheRest) {
-  const auto is_greeted = [](const Fd& caller) { return Has(caller, POLLIN, 0s); };
-  std::promise<size_t> greeted_by_then;
-  const std::function<void()> look = [&] {
-    if (is_greeted(callers_.back()))
-      return greeted_by_then.set_value(std::ranges::count_if(callers_, is_greeted));
-    loop_.Post(look);
+  // Each greeting takes a permit, so the crowd queues however the threads are scheduled.
+  const auto take_permit = [](SSL*, int*, void* permits) {
+    static_cast<Permits*>(permits)->acquire();
+    return SSL_CLIENT_HELLO_SUCCESS;
   };
-  loop_.Call([&] {
-    Gather();
-    look();
-  });
-  EXPECT_LT(greeted_by_then.get_future().get(), kCallers / 2);
+  SSL_CTX_set_client_hello_cb(security_.keys()->context.get(), take_permit, &permits_);
+  loop_.Call([&] { Gather(); });
+  for (size_t turn = 0; turn < 2 * kCallers; ++turn) loop_.Call([] {});
+
+  permits_.release((kCallers / 2) - 1);
+  EXPECT_TRUE(Has(callers_.back(), POLLIN, 60s));
+  const auto is_greeted = [](const Fd& caller) { return Has(caller, POLLIN, 0s); };
+  EXPECT_LT(std::ranges::count_if(callers_, is_greeted), kCallers / 2);
+  permits_.release(kCallers);
   for (const Fd& caller : callers_) EXPECT_TRUE(Has(caller, POLLIN, 60s));
 }
 
