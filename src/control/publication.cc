@@ -302,7 +302,15 @@ void Publication::NoteCurrent() {
   if (warming_.current() > overdue_) current_since_.try_emplace(warming_.current(), term_.now());
 }
 
+void Publication::NoteRetirements() {
+  std::set<uint64_t> retained;
+  for (const VersionRecord& version : term_.catalog.versions) retained.insert(version.manifest.number);
+  if (!std::ranges::includes(retained, retained_)) retired_at_ = term_.now();
+  retained_ = std::move(retained);
+}
+
 void Publication::Tick() {
+  NoteRetirements();
   NoteDecisions();
   NoteCurrent();
   NoteOverdue();
@@ -382,12 +390,16 @@ Status Publication::CheckReservations(DraftRecord& draft) {
 }
 
 // The nodes judge their own room. So versions go one at a time, and after each the nodes try twice: at
-// once, and when they have had time to free it.
+// once, and when they have had time to free it. That includes one that went just before their refusal came.
 bool Publication::AwaitsRoom(DraftRecord& draft) {
   Progress& progress = ProgressOf(draft);
   if (!progress.reserving) return false;
   if (!progress.room_made_at) {
-    if (!MakeRoomFor(term_, draft)) return false;
+    const bool is_last = !MakeRoomFor(term_, draft);
+    const bool was_last = std::exchange(progress.is_last_wait_for_room, is_last);
+    if (is_last && (was_last || retired_at_ + kFreeingTime <= progress.began ||
+                    !MayAwaitRoom(term_.catalog, draft) || !CouldFitWithout(term_, draft, {})))
+      return false;
     progress.room_made_at = term_.now();
   } else if (term_.now() - *progress.room_made_at >= kFreeingTime) {
     progress.room_made_at.reset();

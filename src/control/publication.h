@@ -68,8 +68,9 @@ class Publication {
     std::optional<DurabilityWatch> watch;
     StragglerWait for_reservations;
     std::optional<Time> room_made_at;  // unless the holders have tried again since
-    std::optional<LaneTurns> turns;    // for a lane change
-    Time sealing_since;                // of its candidate, if this leader made that
+    bool is_last_wait_for_room = false;
+    std::optional<LaneTurns> turns;  // for a lane change
+    Time sealing_since;              // of its candidate, if this leader made that
   };
 
   Progress& ProgressOf(const DraftRecord& draft);
@@ -96,6 +97,7 @@ class Publication {
   DraftStatus DescribeOutcome(const DraftOutcome& outcome) const;
   std::optional<std::string> AwaitRecord(uint64_t number, bool patient) const;
   std::optional<std::string> AwaitRequirement(uint64_t number, Time decided) const;
+  void NoteRetirements();
   void NoteDecisions();
   void NoteCurrent();
   void NoteOverdue();
@@ -113,6 +115,8 @@ class Publication {
   uint64_t long_decided_ = 0;               // numbers up to this are no longer in there
   std::map<uint64_t, Time> current_since_;  // of the versions that are not overdue yet
   uint64_t overdue_ = 0;
+  std::set<uint64_t> retained_;
+  Time retired_at_ = Time::min();  // when one of those last went
   std::set<uint64_t>
       fully_copied_;  // the retained versions that this leader published with the copies asked for
   LeaseTerms terms_;

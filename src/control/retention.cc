@@ -215,10 +215,14 @@ std::optional<uint64_t> RetireOldestKeptByAge(Catalog& catalog, const std::strin
   });
 }
 
+// An earlier release's node would not try again.
+bool MayAwaitRoom(const Catalog& catalog, const DraftRecord& draft) {
+  return draft.kind == DraftKind::kPublish && catalog.IsUpgraded();
+}
+
 std::vector<uint64_t> ListVersionsInTheWay(const Term& term, const DraftRecord& draft) {
   const Catalog& catalog = term.catalog;
-  // An earlier release's node would not try again.
-  if (draft.kind != DraftKind::kPublish || !catalog.IsUpgraded()) return {};
+  if (!MayAwaitRoom(catalog, draft)) return {};
   std::set<uint64_t> needed = KeepContents(catalog, ContentsKept(term));
   if (draft.retire_early && !draft.hold) {
     const std::set<uint64_t> after = KeepContents(catalog, std::max(ContentsKept(term) - 1, 1U));

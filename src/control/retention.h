@@ -27,6 +27,7 @@ std::optional<uint64_t> RetireLeastNeeded(Catalog& catalog, const std::string& m
 // For a full catalog too: retires the model's oldest version that only its age keeps.
 std::optional<uint64_t> RetireOldestKeptByAge(Catalog& catalog, const std::string& model);
 
+bool MayAwaitRoom(const Catalog& catalog, const DraftRecord& draft);
 // The versions that may go to make room for the draft, in the order in which they should: those that are
 // waiting to retire, or are kept only by their age or for a reader, and with `retire_early` those that its
 // commit would displace. Empty if it would not fit even without them all.

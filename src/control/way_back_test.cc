@@ -134,6 +134,18 @@ TEST_F(WayBack, ADraftThatLacksRoomRetiresThemOneAtATimeAndNoMoreThanItNeeds) {
   EXPECT_THAT(Settled(), ElementsAre(3, 4, 5, 6));
 }
 
+TEST_F(WayBack, ADraftWaitsForTheRoomOfAVersionThatHasJustRetired) {
+  SendDeltas(2);
+  RunUntil([&] { return Retained().front() != 1; });
+  for (auto& [name, node] : nodes) node.refusal = {Code::kNoSpace, "short of memory"};
+  const BeginDraft request = Delta();
+  Send(kBeginDraft, request);
+  Run(700ms);
+  for (auto& [name, node] : nodes) node.refusal = {};
+  EXPECT_TRUE(Saved().history.back().error.ok());
+  EXPECT_THAT(Publish(request), IsVersion(4));
+}
+
 TEST_F(WayBack, AllThatHaveAnEarlierRebuildsRowsGoAtOnceIfThoseAreInTheWay) {
   ASSERT_TRUE(Keep(kHalfHourS, 10 * kHalfHourS).ok());
   SendDeltas(3, kHalfHourS);

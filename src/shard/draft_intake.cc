@@ -16,6 +16,10 @@ constexpr MemoryPart kQueue{.most_bytes = size_t{64} << 20, .one_in = 32};
 // is too little for one table in 700.
 constexpr double kSpareDeviations = 3;
 
+// For lookups to let go of memory that a draft needs.
+constexpr Duration kReadersPause = 50ms;
+constexpr int kTriesForReaders = 10;
+
 // What a node takes while it handles a catalog and rewrites its list of copies, in decoded catalogs.
 constexpr uint64_t kCatalogsInPassing = 16;
 // No node can refuse a rollback or a promotion. Each adds a version, and about so many wait to retire.
@@ -147,23 +151,33 @@ void DraftIntake::Open(const DraftRecord& draft, uint32_t shard) {
   OpenDraft& open = drafts_[key] = {.inlet = inlet, .room_round = draft.room_round};
   if (DraftFollower::IsNeeded(draft, shard)) Follow(key, open);
   if (open.follower != nullptr && draft.state != DraftState::kWriting) open.follower->OnSealing();
-  const CopyKey base = LikelyBase(catalogs_.known(), store_, draft.model, shard);
+  Reserve(key, kTriesForReaders);
+}
+
+void DraftIntake::Reserve(const DraftKey& key, int tries_left) {
+  const std::shared_ptr<DraftInlet> inlet = drafts_.at(key).inlet;
+  const CopyKey base = LikelyBase(catalogs_.known(), store_, inlet->draft.model, key.shard);
   context_.host.Compute(
       Lane::kStore,
-      [&inlets = inlets_, inlet, key, expectation = Expect(draft, shard, base)]() -> Status {
+      [&inlets = inlets_, inlet, key, expectation = Expect(inlet->draft, key.shard, base)]() -> Status {
         inlets.Open(key, inlet);
         SHEAF_TRY(inlet->store.BeginDraft(key, expectation.memory_bytes, expectation.tables));
         SHEAF_TRY(inlet->CheckRoom(key, expectation.memory_bytes));
         return inlet->CheckSpare(key);
       },
       // A retired copy is deleted only after the catalog that retires it has been stored.
-      [this, key, may_free_more = catalogs_.writing()](const Status& status) {
+      [this, key, inlet, tries_left, may_free_more = catalogs_.writing()](const Status& status) {
         const auto found = drafts_.find(key);
         if (found == drafts_.end()) return;
         if (status.code() == Code::kNoSpace && may_free_more) {
           found->second.awaits_deletions = true;
           found->second.error = Error(Code::kUnavailable, context_.name(), " is making room for the draft");
           return on_change_();
+        }
+        if (status.code() == Code::kNoSpace && store_.usage().awaits_readers && tries_left > 1) {
+          return context_.host.After(kReadersPause, [this, key, inlet, tries_left] {
+            if (drafts_.contains(key) && drafts_.at(key).inlet == inlet) Reserve(key, tries_left - 1);
+          });
         }
         if (!status.ok()) context_.host.Warn(Cat("cannot open draft ", key.version, ": ", status));
         found->second.begun = true;

@@ -69,6 +69,7 @@ class DraftIntake {
   };
 
   void Open(const DraftRecord& draft, uint32_t shard);
+  void Reserve(const DraftKey& key, int tries_left);
   bool JoinsLate(const DraftRecord& draft, uint32_t shard) const;
   void Follow(const DraftKey& key, OpenDraft& open);
   Bytes AnswerToFollowers(const DraftKey& key) const;

@@ -75,8 +75,11 @@ void Arena::GiveSlots(const SlotList& slots) {
   for (size_t i = 0; i < slots.size(); ++i) GiveSlot(slots.At(i));
 }
 
-size_t Arena::CloseBlocks(double most_used_share, size_t most_rows) {
+size_t Arena::CloseBlocks(double most_used_share, size_t most_rows, size_t most_slots) {
   std::map<SlotNumber, size_t> free;
+  for (const auto& [first, block] : blocks_) {
+    if (!block.closed) free[first] = 0;
+  }
   for (uint32_t extent = 0; extent < free_counts_.size(); ++extent) {
     if (free_counts_[extent] > 0) free[BlockOf(extent * kExtentSlots)->first] += free_counts_[extent];
   }
@@ -91,7 +94,8 @@ size_t Arena::CloseBlocks(double most_used_share, size_t most_rows) {
   for (const auto& [share, first] : by_used_share) {
     SlotBlock& block = blocks_.at(first);
     const size_t used = block.slots - free[first];
-    if (share > most_used_share || rows + used > most_rows) continue;
+    if (share > most_used_share || rows + used > most_rows || open_slots - slots_ + block.slots > most_slots)
+      continue;
     block.closed = true;
     ++closed_blocks_;
     slots_ -= block.slots;

@@ -58,8 +58,8 @@ class Arena {
   bool IsSparse() const;
 
   // Closes each block of which at most this share is in use, sparsest first, while their rows are at most
-  // `most_rows` together. Returns how many rows that is.
-  size_t CloseBlocks(double most_used_share, size_t most_rows);
+  // `most_rows` together, and their slots at most `most_slots`. Returns how many rows that is.
+  size_t CloseBlocks(double most_used_share, size_t most_rows, size_t most_slots = SIZE_MAX);
   void ReopenBlocks();
   bool IsClosed(SlotNumber slot) const { return closed_blocks_ > 0 && BlockOf(slot)->second.closed; }
 

@@ -20,6 +20,7 @@ class CopyDirectory {
 
   // Frees the copies that were replaced and that readers have released.
   void Reclaim();
+  bool awaits_readers() const { return !leaving_.empty(); }
 
  private:
   // With its key beside it, a search reads no other copy.

@@ -194,6 +194,33 @@ TEST(Footprint, TheSlotsOfAnOldPinGoBackOnceItIsDropped) {
   EXPECT_THAT(node.ScrubPass(1 << 20).findings, testing::IsEmpty());
 }
 
+TEST(Footprint, TheSlotsThatABurstOfDeltasLeftServeADeltaAfterARebuild) {
+  for (uint64_t burst = 2; burst < 8; ++burst) {
+    Node node({.memory_limit_bytes = MemoryForRows(kRows, kRowBytes) * 223 / 100});
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+    uint64_t last = 1;
+    const auto publish = [&](TableAction action, size_t one_in) {
+      ++last;
+      return node.Publish(last, last - 1,
+                          {{"t", Fill(action, last, kRows / one_in, kRowBytes, last, one_in)}});
+    };
+    for (uint64_t delta = 0; delta < burst; ++delta) ASSERT_OK(publish(kPatch, 20));
+    for (uint64_t number = 1; number < last - 1; ++number) node.Drop(number);
+    ASSERT_OK(publish(kReplace, 1)) << burst;
+    node.Drop(last - 2);
+    ASSERT_OK(node.Settle());
+    CopyHandle reader = node.store->Find(Key(last - 1));
+    if (!node.store->BeginDraft(Key(last + 1), MemoryForRows(kRows / 20, kRowBytes)).ok()) {
+      EXPECT_TRUE(node.store->usage().awaits_readers);
+    }
+    node.store->CloseDraft(Key(last + 1));
+    reader = nullptr;
+    ASSERT_OK(publish(kPatch, 20)) << burst;
+    EXPECT_TRUE(node.ServesAll());
+    EXPECT_THAT(node.ScrubPass(1 << 20).findings, testing::IsEmpty());
+  }
+}
+
 TEST(Footprint, ADeltaThatIsSealedAndThenAbortedLeavesItsRoomToOtherTables) {
   Node node({.memory_limit_bytes = MemoryForRows(kRows, kRowBytes) * 3 / 2});
   ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));

@@ -125,6 +125,7 @@ void LocalStore::CountMemory() {
   heap_bytes_ = heap_bytes;
   memory_bytes_ = heap_bytes - staged_bytes;
   reserved_bytes_ = reserved_bytes;
+  awaits_readers_ = directory_.awaits_readers();
 }
 
 }  // namespace sheaf

@@ -56,8 +56,8 @@ class LocalStore final : public ShardStore {
 
   CopyHandle Find(const CopyKey& key) const override { return directory_.Find(key); }
   StoreUsage usage() const override {
-    return {memory_bytes_, reserved_bytes_, disk_bytes_,    upkeep_bytes_,
-            damaged_,      check_due_,      sweep_overdue_, purging_};
+    return {memory_bytes_, reserved_bytes_, disk_bytes_, upkeep_bytes_,  damaged_,
+            check_due_,    sweep_overdue_,  purging_,    awaits_readers_};
   }
   std::vector<CopyKey> List() const override { return KeysOf(copies_); }
   std::vector<DraftKey> ListDrafts() const override { return KeysOf(drafts_); }
@@ -102,7 +102,8 @@ class LocalStore final : public ShardStore {
   }
 
   Result<ReservedDraft*> FindDraft(const DraftKey& key);
-  Status Reserve(ReservedDraft& draft, uint64_t bytes);
+  Status Reserve(ReservedDraft& draft, uint64_t bytes, bool is_guess);
+  bool SqueezeFor(ReservedDraft& draft);
   Status ReserveWithIndex(ReservedDraft& draft, uint64_t row_bytes);
   uint64_t ReusableBytes(const ReservedDraft& draft) const;
   void Stage(ReservedDraft& draft, std::span<const ExpectedTable> expected);
@@ -182,6 +183,7 @@ class LocalStore final : public ShardStore {
   std::atomic<bool> check_due_ = false;
   std::atomic<bool> sweep_overdue_ = false;
   std::atomic<bool> purging_ = false;
+  std::atomic<bool> awaits_readers_ = false;
 };
 
 }  // namespace sheaf

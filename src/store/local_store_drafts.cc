@@ -91,7 +91,7 @@ Result<ReservedDraft*> LocalStore::FindDraft(const DraftKey& key) {
   return &found->second;
 }
 
-Status LocalStore::Reserve(ReservedDraft& draft, uint64_t bytes) {
+Status LocalStore::Reserve(ReservedDraft& draft, uint64_t bytes, bool is_guess) {
   const auto more = [&] { return bytes - std::min(bytes, draft.reserved_bytes + draft.reused_bytes); };
   if (more() == 0) return {};
   directory_.Reclaim();
@@ -100,18 +100,44 @@ Status LocalStore::Reserve(ReservedDraft& draft, uint64_t bytes) {
     directory_.Reclaim();
     ReleaseSpareMemory(copies_);
   }
-  if (!heap_->Admit(more()).ok()) draft.reused_bytes = ReusableBytes(draft);
-  SHEAF_TRY(heap_->Admit(more()));
+  const auto fits = [&] {
+    if (!heap_->Admit(more()).ok() || draft.reused_bytes > 0) draft.reused_bytes = ReusableBytes(draft);
+    return heap_->Admit(more());
+  };
+  Status admitted = fits();
+  while (!admitted.ok() && !is_guess && SqueezeFor(draft)) admitted = fits();
+  SHEAF_TRY(admitted);
   draft.reserved_bytes += more();
   return {};
+}
+
+// A burst of deltas leaves free slots that only their own table could use, and a rebuild then strands them.
+bool LocalStore::SqueezeFor(ReservedDraft& draft) {
+  const auto counts_on_slots = [&](const auto& other) {
+    return &other.second != &draft && other.second.reused_bytes > 0;
+  };
+  if (std::ranges::any_of(drafts_, counts_on_slots)) return false;
+  // The new index pages need room only until the old ones go, so the draft lends what it has.
+  const uint64_t lent_bytes = std::exchange(draft.reserved_bytes, 0);
+  CountMemory();
+  const Result<bool> moved = SqueezeOneTable(*heap_, copies_);
+  draft.reserved_bytes = lent_bytes;
+  CountMemory();
+  if (!moved.ok()) SuspectMemory();
+  if (!moved.ok() || !*moved) return false;
+  Publish();
+  directory_.Reclaim();
+  ReleaseSpareMemory(copies_);
+  return true;
 }
 
 // A guess refuses nothing: without it, the seal takes the pages that it needs, if they fit.
 Status LocalStore::ReserveWithIndex(ReservedDraft& draft, uint64_t row_bytes) {
   const uint64_t bytes = row_bytes + draft.index_copy_bytes;
-  if (draft.guessed_bytes > 0 && Reserve(draft, bytes + draft.guessed_bytes).ok()) return {};
+  if (draft.guessed_bytes > 0 && Reserve(draft, bytes + draft.guessed_bytes, /*is_guess=*/true).ok())
+    return {};
   draft.guessed_bytes = 0;
-  return Reserve(draft, bytes);
+  return Reserve(draft, bytes, /*is_guess=*/false);
 }
 
 // Nothing keeps these slots for the draft, so its seal may still find too few.

@@ -62,7 +62,7 @@ size_t CloseSparseBlocks(const PageHeap& heap, const Family& family) {
   return arena.CloseBlocks(kSparseBlockShare, most_rows);
 }
 
-Result<Replacements> LeaveClosedBlocks(PageHeap& heap, const Family& family, size_t rows) {
+Result<Replacements> MoveRows(PageHeap& heap, const Family& family, size_t rows) {
   SnapshotEditor::Moved moved;
   for (const Snapshot* snapshot : family) {
     SHEAF_ASSIGN(SnapshotEditor editor,
@@ -73,20 +73,33 @@ Result<Replacements> LeaveClosedBlocks(PageHeap& heap, const Family& family, siz
   return Replacements(moved.begin(), moved.end());
 }
 
+// `rows` is how many the closed blocks have. After a failure they are open again.
+Result<Replacements> LeaveClosedBlocks(PageHeap& heap, const Family& family, size_t rows) {
+  if (rows == 0) return Replacements();
+  Result<Replacements> moved = MoveRows(heap, family, rows);
+  if (!moved.ok()) {
+    const std::scoped_lock lock(family.front()->arena().mutex());
+    family.front()->arena().ReopenBlocks();
+  }
+  return moved;
+}
+
 // Empty if there is nothing to gain, or no room.
 Result<Replacements> Repack(PageHeap& heap, const Family& family) {
   if (IsWorthMoving(heap, *family.front())) {
     Result<Replacements> moved = Move(heap, family);
     if (moved.ok() || moved.status().code() == Code::kCorrupt) return moved;
   }
-  const size_t rows = CloseSparseBlocks(heap, family);
-  if (rows == 0) return Replacements();
-  Result<Replacements> moved = LeaveClosedBlocks(heap, family, rows);
-  if (!moved.ok()) {
-    const std::scoped_lock lock(family.front()->arena().mutex());
-    family.front()->arena().ReopenBlocks();
-  }
-  return moved;
+  return LeaveClosedBlocks(heap, family, CloseSparseBlocks(heap, family));
+}
+
+// Closes blocks, however full, while the other blocks' free slots can take their rows.
+Result<Replacements> Squeeze(PageHeap& heap, const Family& family) {
+  Arena& arena = family.front()->arena();
+  std::unique_lock lock(arena.mutex());
+  const size_t rows = arena.CloseBlocks(1, SIZE_MAX, arena.FreeSlots());
+  lock.unlock();
+  return LeaveClosedBlocks(heap, family, rows);
 }
 
 void Replace(const Replacements& replacements, HeldCopies& copies) {
@@ -101,17 +114,25 @@ void Replace(const Replacements& replacements, HeldCopies& copies) {
   }
 }
 
-}  // namespace
-
-Result<bool> RepackOneTable(PageHeap& heap, HeldCopies& copies) {
+Result<bool> ChangeOneTable(PageHeap& heap, HeldCopies& copies, decltype(Repack) change) {
   for (const Family& family : FindFamilies(copies)) {
-    const Result<Replacements> moved = Repack(heap, family);
+    const Result<Replacements> moved = change(heap, family);
     if (moved.status().code() == Code::kCorrupt) return moved.status();
     if (!moved.ok() || moved->empty()) continue;
     Replace(*moved, copies);
     return true;
   }
   return false;
+}
+
+}  // namespace
+
+Result<bool> RepackOneTable(PageHeap& heap, HeldCopies& copies) {
+  return ChangeOneTable(heap, copies, Repack);
+}
+
+Result<bool> SqueezeOneTable(PageHeap& heap, HeldCopies& copies) {
+  return ChangeOneTable(heap, copies, Squeeze);
 }
 
 void ReleaseSpareMemory(const HeldCopies& copies) {

@@ -12,6 +12,10 @@ namespace sheaf {
 // whether it moved any row. Fails with kCorrupt, and changes nothing, if the table is damaged in memory.
 Result<bool> RepackOneTable(PageHeap& heap, HeldCopies& copies);
 
+// The same for when memory is short: a table fills its free slots, however few, from blocks that can then go.
+// It takes no new slots.
+Result<bool> SqueezeOneTable(PageHeap& heap, HeldCopies& copies);
+
 // Gives the heap the index pages and the empty blocks that were kept for the next delta.
 void ReleaseSpareMemory(const HeldCopies& copies);
 

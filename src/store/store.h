@@ -46,6 +46,7 @@ struct StoreUsage {
   bool check_due = false;       // A seal or upkeep has met damaged memory, so call CheckMemory.
   bool sweep_overdue = false;   // Dead rows will outgrow their room unless Maintain is called at full pace.
   bool purging = false;         // Maintain has yet to finish what Purge asked for.
+  bool awaits_readers = false;  // They still hold a copy that was dropped or moved, and so its memory.
 };
 
 // What a load or a scrub found wrong.

@@ -103,6 +103,16 @@ def test_the_planned_memory_takes_rebuilds_with_deltas_between(unstarted: Cluste
     rebuild(cluster)
 
 
+def test_it_does_so_though_a_burst_of_deltas_has_left_free_slots(unstarted: Cluster) -> None:
+    cluster = start_as_planned(unstarted)
+    rebuild(cluster)
+    cluster.ask("keep-versions", "--set", 4).json()
+    send_deltas(cluster, 3)
+    cluster.ask("keep-versions", "--set", 2).json()
+    rebuild(cluster)
+    send_deltas(cluster, 1)
+
+
 def test_a_rebuild_retires_the_way_back_early_only_if_that_helps_and_it_may(unstarted: Cluster) -> None:
     cluster = start_as_planned(unstarted)
     rebuild(cluster)
