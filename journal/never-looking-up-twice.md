@@ -56,6 +56,12 @@ The verdict goes by the first run. Judged in the later one, a request that the w
 
 A reentrant checkpoint saves nothing in its first run. So it fails for a health check too, and says to pass `use_reentrant=False`. So does a region whose kernels round differently each time, but only if a health check ran during both passes, across a cut-over.
 
+## Two more ways in
+
+A model tester found both. The plain Python client inside a checkpoint has no tape, and so now refuses a backward pass as the operator does, unless it reads a snapshot.
+And another library's checkpoint could hand its lookup to a pool, whose thread is in no backward pass. A job that is submitted during one now counts as a part of it.
+Pools are watched from the first backward pass of any `autograd.Function`, so a ranker's still are not. With neither a tape nor such a pool, nothing links a thread to the pass: that has an expected failure.
+
 ## Evidence
 
 `test_torch_training.py` has 20 ways to recompute. Each has two forward passes open at different versions, and a third version is published before their backward passes.

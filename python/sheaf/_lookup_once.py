@@ -20,6 +20,7 @@ from torch._functorch import partitioners
 from torch.utils import checkpoint
 from torch.utils._python_dispatch import _disable_current_modes
 
+from sheaf import _backward
 from sheaf._torch_library import LOOKUPS, call, library
 
 _AGREE, _DIFFER_MAYBE_HARMLESSLY, _DIFFER = range(3)  # As Repeats, in pytorch/tape.h.
@@ -29,6 +30,7 @@ def keep_answers_for_backward_passes() -> None:
     """Call it once."""
     _tape_checkpoints()
     _tape_reentrant_checkpoints()
+    _await_other_checkpoints()
     _save_compiled_lookups()
     _size_assertions()
 
@@ -99,7 +101,8 @@ _of_thread = _OfThread()
 def _tape_jobs() -> None:
     """A job that a region gives to a pool is a region within it. Jobs begin in any order, so each has a tape.
 
-    It waits for the first checkpoint, so that a ranker's pools are left alone.
+    Likewise, one that a backward pass gives is a part of that. It waits for the first checkpoint, so that a
+    ranker's pools are left alone.
     """
     submit: Any = ThreadPoolExecutor.submit
 
@@ -113,16 +116,38 @@ def _tape_jobs() -> None:
             if not run.is_first:
                 break
 
+        is_backward = _backward.is_in_backward_pass()
+
         def taped_job() -> Any:
             with contextlib.ExitStack() as stack:
+                _mark_job(is_backward)
+                stack.callback(_mark_job, False)
                 for tape, is_first in tapes:
                     tape.begin_run(is_first)
                     stack.callback(tape.end_run)
                 return job(*inputs, **named)
 
-        return submit(pool, taped_job) if tapes else submit(pool, job, *inputs, **named)
+        return submit(pool, taped_job) if tapes or is_backward else submit(pool, job, *inputs, **named)
 
     ThreadPoolExecutor.submit = submit_taped  # type: ignore[method-assign, assignment]
+
+
+def _mark_job(is_backward: bool) -> None:
+    _backward.of_thread.runs_its_job = is_backward
+    library.sheaf_torch_mark_backward_job(int(is_backward))
+
+
+def _await_other_checkpoints() -> None:
+    """Another library's is a Function, and shows only once its backward pass begins."""
+    functions: Any = torch.autograd.function.BackwardCFunction
+    apply = functions.apply
+
+    @functools.wraps(apply)
+    def apply_watching_jobs(*inputs: Any) -> Any:
+        _tape_jobs()
+        return apply(*inputs)
+
+    functions.apply = apply_watching_jobs
 
 
 def _tape_checkpoints() -> None:

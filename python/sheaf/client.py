@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from sheaf import _native
 from sheaf._arrays import ELEMENT_TYPES, ArrayLike, ElementType, about, as_weights
+from sheaf._backward import refuse_backward_pass
 from sheaf._inbox import current_inbox
 from sheaf._tracing import refuse_tracing
 from sheaf.errors import InvalidArgumentError
@@ -130,6 +131,8 @@ class Reader:
         With `timing`, the result says where the time went.
         """
         refuse_tracing()
+        if self._version is None:
+            refuse_backward_pass()
         # torch.compile of PyTorch 2.14 loses the object of a bound native method.
         tables, reply, arrays = _native.Connection.lookup(
             self._connection, request, deadline_ms, min_version, allow_partial, timing, out, self._version
@@ -151,6 +154,8 @@ class Reader:
         # torch.compile cannot resume a coroutine, but leaves it alone if its first graph break is in a `try`.
         try:
             refuse_tracing()
+            if self._version is None:
+                refuse_backward_pass()
             inbox = current_inbox()
             ticket = inbox.new_ticket()
             tables, flight = self._connection.submit(

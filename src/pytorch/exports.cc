@@ -102,6 +102,8 @@ sheaf_code sheaf_torch_end_run(const TapeHandle* tape, int* repeats, sheaf_error
   return Report(error, [&] { *repeats = static_cast<int>(EndRun(**tape)); });
 }
 
+void sheaf_torch_mark_backward_job(int runs_one) { MarkBackwardJob(runs_one != 0); }
+
 int sheaf_torch_has_seen_habit(const TapeHandle* tape) { return (*tape)->has_seen_habit ? 1 : 0; }
 }
 // NOLINTEND(readability-identifier-naming)

@@ -19,6 +19,8 @@ namespace {
 
 constexpr size_t kMostPastRequests = 4096;
 
+constinit thread_local bool runs_backward_job = false;
+
 struct Run {
   std::shared_ptr<Tape> tape;
   bool is_first = false;
@@ -130,9 +132,11 @@ std::shared_ptr<const Fetched> FetchOnce(const std::function<uint64_t()>& reques
   return entry.answer;
 }
 
+void MarkBackwardJob(bool runs_one) { runs_backward_job = runs_one; }
+
 bool IsInBackwardPass() {
-  return &torch::autograd::get_current_graph_task_id != nullptr &&
-         torch::autograd::get_current_graph_task_id() != -1;
+  return runs_backward_job || (&torch::autograd::get_current_graph_task_id != nullptr &&
+                               torch::autograd::get_current_graph_task_id() != -1);
 }
 
 }  // namespace sheaf::pytorch

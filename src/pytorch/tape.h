@@ -53,6 +53,8 @@ Repeats EndRun(const Tape& tape);
 std::shared_ptr<const Fetched> FetchOnce(const std::function<uint64_t()>& request,
                                          const std::function<std::shared_ptr<const Fetched>()>& fetch);
 
+// Whether the calling thread runs a job that a backward pass gave to its pool.
+void MarkBackwardJob(bool runs_one);
 bool IsInBackwardPass();
 
 }  // namespace sheaf::pytorch

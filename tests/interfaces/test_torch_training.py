@@ -326,6 +326,46 @@ class Recomputing(torch.autograd.Function):  # type: ignore[misc]
             return None, torch.autograd.grad(context.region(context.weight), context.weight, gradient)[0]
 
 
+def test_a_backward_passs_job_in_a_pool_fails_as_that_would(
+    cluster: Cluster, table: str, sparse: Embeddings
+) -> None:
+    publish(cluster, table)
+    with ThreadPoolExecutor(1) as pool:
+        total = Recomputing.apply(loss_of(lambda *batch: pool.submit(sparse, *batch).result()), new_weight())
+        with pytest.raises(RuntimeError, match="a lookup in a backward pass"):
+            total.backward()
+        pool.submit(sparse, *BATCH).result()
+
+
+@pytest.mark.parametrize("way", ["plain", "reentrant", "compiled", "compiled inside", "pool"])
+def test_a_plain_client_fails_in_a_backward_pass_but_its_snapshot_does_not(
+    cluster: Cluster, table: str, way: str
+) -> None:
+    def loss_with(reader: sheaf.Reader) -> Tensor:
+        def fetch() -> Tensor:
+            return torch.from_numpy(reader.lookup({table: [1]}, deadline_ms=DEADLINE_MS)[table].copy())
+
+        def region(weight: Tensor) -> Tensor:
+            return ((pool.submit(fetch).result() if way == "pool" else fetch()) * weight.sum()).sum()
+
+        torch.compiler.reset()
+        loss = checkpointed(
+            torch.compile(region, backend="aot_eager") if way == "compiled inside" else region,
+            way == "reentrant",
+        )
+        return (torch.compile(loss, backend="aot_eager") if way == "compiled" else loss)(weight)
+
+    rows, version = publish(cluster, table)
+    weight = new_weight()
+    with sheaf.Client(cluster) as client, ThreadPoolExecutor(1) as pool:
+        unsafe, safe = loss_with(client), loss_with(client.snapshot(version))
+        publish(cluster, table)
+        with pytest.raises(sheaf.InvalidArgumentError, match="a lookup in a backward pass"):
+            unsafe.backward()
+        safe.backward()
+    torch.testing.assert_close(weight.grad, rows[1].sum().expand_as(weight))
+
+
 @pytest.mark.parametrize("scripted", [False, True])
 def test_any_other_lookup_in_a_backward_pass_fails_unless_it_names_its_version(
     cluster: Cluster, table: str, sparse: Embeddings, scripted: bool
