@@ -64,6 +64,8 @@ def test_etcd_and_a_disk_of_the_same_moment_outvote_no_witness(unstarted: Cluste
     assert_refused(
         unstarted.ask("publish", unstarted.folder({"t": new_rows(range(10))})), "unavailable", away
     )
+    for command in ("versions", "models", "history"):
+        assert "versions may exist that are not shown" in unstarted.ask(command).err
     unstarted.start(away)
     assert eventually(lambda: unstarted.status()["version"] == seen)
     assert publish_another(unstarted) > seen

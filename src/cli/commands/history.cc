@@ -3,6 +3,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
+#include "cli/commands/survey.h"
 #include "cli/json.h"
 #include "cli/text_table.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 Status RunHistory(const ClusterFlags& flags) {
   SHEAF_ASSIGN(const auto control, ConnectWithProgress(flags));
+  if (const Result<ClusterStatus> status = control->GetStatus(); status.ok()) WarnIfMayBeOld(*status);
   SHEAF_ASSIGN(const EventList history, control->GetHistory());
   Json events = Json::Array();
   TextTable table({"TIME", "WHO", "ACTION", "VERSION", "DETAIL"});

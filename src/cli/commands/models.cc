@@ -6,6 +6,7 @@
 
 #include "cli/commands/commands.h"
 #include "cli/commands/common.h"
+#include "cli/commands/survey.h"
 #include "cli/text_table.h"
 
 namespace sheaf {
@@ -40,7 +41,10 @@ Status RunModels(const ModelFlags& flags) {
       if (flags.watch) continue;
       return known;
     }
-    if (std::exchange(shown, status.models) != status.models) PrintModels(status.models, flags.json);
+    if (std::exchange(shown, status.models) != status.models) {
+      WarnIfMayBeOld(status);
+      PrintModels(status.models, flags.json);
+    }
     if (!flags.watch) break;
     std::cout.flush();
   }

@@ -240,12 +240,10 @@ Status RunStatus(const StatusFlags& flags) {
 Status RunVersions(const ClusterFlags& flags) {
   SHEAF_ASSIGN(ClusterStatus status, SurveyCluster(flags.cluster, flags.model));
   SHEAF_TRY(CheckKnowsVersions(status));
+  WarnIfMayBeOld(status);
   if (flags.model != kDefaultModelName &&
       std::ranges::count(status.models, flags.model, &ModelStatus::name) == 0)
     return NoSuchModel(flags.model);
-  if (status.leader.empty()) {
-    for (const std::string& warning : status.warnings) std::cerr << Cat("warning: ", warning, "\n");
-  }
   std::erase_if(status.versions,
                 [&](const VersionStatus& version) { return version.manifest.model != flags.model; });
   flags.json ? PrintJson(Each(status.versions, VersionJson)) : PrintVersionsText(status.versions);

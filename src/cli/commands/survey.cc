@@ -1,6 +1,7 @@
 #include "cli/commands/survey.h"
 
 #include <algorithm>
+#include <iostream>
 #include <set>
 
 #include "cli/commands/node_probe.h"
@@ -106,6 +107,15 @@ Result<ClusterStatus> AskLeader(const ClusterConfig& config) {
 }
 
 }  // namespace
+
+void WarnIfMayBeOld(const ClusterStatus& status) {
+  if (status.leader.empty()) {
+    for (const std::string& warning : status.warnings) std::cerr << Cat("warning: ", warning, "\n");
+  } else if (!status.recovery.awaited.empty()) {
+    std::cerr << Cat("warning: versions may exist that are not shown: the leader awaits ",
+                     JoinNames(status.recovery.awaited), "\n");
+  }
+}
 
 Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optional<std::string>& model) {
   SHEAF_ASSIGN(const ClusterConfig config, ClusterConfig::Load(cluster, model.value_or(kDefaultModelName)));

@@ -13,4 +13,7 @@ namespace sheaf {
 // The shard nodes tell only of `model`, if one is given.
 Result<ClusterStatus> SurveyCluster(const std::string& cluster, const std::optional<std::string>& model);
 
+// On standard error, if no leader with proof stands behind the status.
+void WarnIfMayBeOld(const ClusterStatus& status);
+
 }  // namespace sheaf
