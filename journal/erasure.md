@@ -59,7 +59,7 @@ Erasing a million IDs that all had rows took 1.6, 1.6 and 3.6 s, and 3 million m
 ## Checked
 
 - The simulation ran 890 seeds from 11,000,000, on builds of the last hour, with no wrong row. Three planted bugs were caught by 22, 1 and 4 of 105 seeds.
-  One seed, 11000629, did not heal, and is not mended. Before any version or erasure, `init` ran twice with etcd lost between, and a node was killed while it wrote. It then asks for an empty disk.
+  One seed, 11000629, did not heal. Before any version or erasure, `init` ran twice with etcd lost between, and a node was killed while it wrote. It then [asked for an empty disk](bugs/mark-alone-binds-empty-folder.md).
 - The outside checker made 14 erasures and lifts among 129 faults, with no network faults, and checked 25 million IDs. A shorter run had those too.
 - An upgrade was tried only among stand-in nodes. No real cluster had more than a few shards.
 

@@ -27,6 +27,8 @@ Stored ReadStored(Env& env) {
       stored.catalog = Error(Code::kNotFound, "the catalog is older than the folder's cluster");
   }
   if (IsLost(stored.catalog.status())) stored.traces = DiskTraces::Read(env);
+  if (stored.catalog.status().code() == Code::kNotFound && HasNothingToLose(env))
+    stored.traces.is_bound = false;
   return stored;
 }
 

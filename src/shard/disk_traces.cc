@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "shard/catalog_files.h"
 #include "shard/folder_mark.h"
 #include "shard/witness.h"
 #include "store/list_file.h"
@@ -14,7 +15,20 @@ Result<Catalog> ReadWitnessedCatalog(Env& env) {
   return ReadCatalog(record.catalog.span());
 }
 
+bool IsSegment(const std::string& file) { return file.starts_with("segment-"); }
+
 }  // namespace
+
+bool HasNothingToLose(Env& env) {
+  const Result<std::vector<std::string>> files = env.List();
+  if (!files.ok() || std::ranges::any_of(*files, IsSegment) ||
+      std::ranges::count(*files, kSpareCatalogFile) > 0)
+    return false;
+  const Result<CopyList> list = ReadCopyList(env);
+  const Result<Witness::Record> record = Witness::ReadRecord(env);
+  return (list.ok() ? list->copies.empty() : list.status().code() == Code::kNotFound) &&
+         (record.ok() ? record->state.stored.published == 0 : record.status().code() == Code::kNotFound);
+}
 
 DiskTraces DiskTraces::Read(Env& env) {
   DiskTraces traces;
@@ -38,8 +52,7 @@ DiskTraces DiskTraces::Read(Env& env) {
     traces.unread = list.status();
   } else if (const Result<std::vector<std::string>> files = env.List();
              files.ok() && list.status().code() == Code::kCorrupt) {
-    traces.has_unknown_rows =
-        std::ranges::any_of(*files, [](const std::string& name) { return name.starts_with("segment-"); });
+    traces.has_unknown_rows = std::ranges::any_of(*files, IsSegment);
   }
   return traces;
 }

@@ -25,4 +25,8 @@ struct DiskTraces {
   bool has_unknown_rows = false;   // it has segments, and every record of whose they are is damaged
 };
 
+// For a folder with no cluster's catalog: whether it surely has no rows, and no record of any version. Then
+// its mark protects nothing. A node that is killed as it stores its first catalog leaves such a folder.
+bool HasNothingToLose(Env& env);
+
 }  // namespace sheaf

@@ -696,6 +696,27 @@ TEST_F(NodeDiskTest, ADiskWithADamagedCatalogIsNotTakenForEmptyWhileItsOtherReco
   }
 }
 
+// It was killed between the mark and the catalog of a founding that etcd then lost.
+TEST_F(NodeDiskTest, AMarkAloneKeepsNoNodeFromTheClusterThatItHelpedToFound) {
+  StartLeader();
+  StartNodes();
+  const Uid version = PublishMarked(100);
+  Catalog blank = TestCatalog(infos_).catalog;
+  blank.stamp.cluster = {};
+  for (const bool has_blank_catalog : {false, true}) {
+    SCOPED_TRACE(has_blank_catalog);
+    nodes_[0]->Kill(/*power_cut=*/false);
+    disk().Wipe();
+    ASSERT_TRUE(!has_blank_catalog || WriteCatalogSnapshot(disk(), blank).ok());
+    ASSERT_TRUE(MarkFolder(disk(), {7, 7}).ok());
+    nodes_[0]->Start();
+    TellAllAndWait();
+    EXPECT_EQ(report_.disk_failure.message(), "");
+    EXPECT_EQ(Read(0, version), "101");
+    EXPECT_EQ(*ReadFolderMark(disk()), control_.catalog.stamp.cluster);
+  }
+}
+
 TEST_F(NodeDiskTest, TheFolderMarkShowsThatADiskWithNoUsableCatalogIsTheClustersOwn) {
   StartLeader();
   StartNodes();
