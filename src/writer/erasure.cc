@@ -96,6 +96,24 @@ ErasedIds LiftsToPassOn(ControlLink& link, const ErasedIds& lifted) {
   return passed;
 }
 
+// Empty unless the model is a copy.
+std::string SourceOf(const ClusterStatus& status, const std::string& model) {
+  const auto listed = std::ranges::find(status.models, model, &ModelStatus::name);
+  for (const VersionStatus& version : status.versions) {
+    const VersionSource* source = version.manifest.copied_from();
+    if (source != nullptr && listed != status.models.end() && version.manifest.number == listed->version)
+      return source->cluster;
+  }
+  return "";
+}
+
+bool HasErased(ControlLink& link, const ErasedIds& ids) {
+  Result<ErasureListing> listing = ErasureReader().Read(link.control());
+  return listing.ok() && std::ranges::all_of(ids, [&](const auto& table) {
+           return std::ranges::includes(listing->ids[table.first], table.second);
+         });
+}
+
 }  // namespace
 
 Result<Erased> EraseIds(ControlLink& link, EraseOptions options) {
@@ -115,33 +133,46 @@ Result<Erased> EraseIds(ControlLink& link, EraseOptions options) {
 
   const ErasedIds passed_on = options.lift ? LiftsToPassOn(link, edit.ids) : ErasedIds();
   std::vector<Erased> done;
-  for (std::vector<std::string> models = {link.options().model}; done.size() < models.size();) {
+  Result<ClusterStatus> status = ClusterStatus();
+  std::string copies;  // successors that still have the IDs, and take erasures only from their source
+  std::vector<std::string> models = {link.options().model};
+  for (size_t next = 0; next < models.size(); ++next) {
     PublisherOptions own = link.options();
-    own.model = models[done.size()];
+    own.model = models[next];
     std::unique_ptr<ControlLink> successors_link;
     if (!done.empty()) {
       SHEAF_ASSIGN(successors_link, ControlLink::Connect(own));
     }
-    Result<Erased> erased = EraseInOneModel(done.empty() ? link : *successors_link, request);
-    // Asked afterwards, so that a model which is missing here has inherited the change.
-    const Result<ClusterStatus> status =
-        erased.ok() ? link.control().GetStatusAfterChange() : erased.status();
-    if (!status.ok() && done.empty()) return status.status();
-    if (!status.ok()) {
-      return Error(Code::kUnknownOutcome, "it is done in model ", models.front(), ", but perhaps not in its ",
-                   "successor ", own.model, ", so repeat it there and in any other (",
-                   status.status().message(), ")");
+    if (const std::string source = SourceOf(*status, own.model); source.empty()) {
+      Result<Erased> erased = EraseInOneModel(done.empty() ? link : *successors_link, request);
+      // Asked afterwards, so that a model which is missing here has inherited the change.
+      status = erased.ok() ? link.control().GetStatusAfterChange() : erased.status();
+      if (!status.ok() && done.empty()) return status.status();
+      if (!status.ok()) {
+        return Error(Code::kUnknownOutcome, "it is done in model ", models.front(),
+                     ", but perhaps not in its ", "successor ", own.model,
+                     ", so repeat it there and in any other (", status.status().message(), ")");
+      }
+      if (!options.lift) erased->retained = FindVersionsWithRows(own, *status, edit.ids, erased->version);
+      done.push_back(*std::move(erased));
+    } else if (options.lift) {
+      link.Notice(Cat("its successor ", own.model, " is a copy, and keeps the erasures of ", source));
+    } else if (!HasErased(*successors_link, edit.ids)) {
+      copies += Cat(copies.empty() ? "" : ", ", own.model, " (from ", source, ")");
     }
     if (options.lift) edit.ids = passed_on;
     for (const ModelStatus& model : status->models) {
-      if (model.name == models.front() && !model.predecessor.empty() && done.empty() && !options.lift)
+      if (model.name == own.model && !model.predecessor.empty() && next == 0 && !options.lift)
         link.Notice(Cat("its predecessor, ", model.predecessor, ", is left as it is"));
       if (model.predecessor == own.model && !edit.ids.empty() && !Lists(models, model.name))
         models.push_back(model.name);
     }
-    if (!options.lift) erased->retained = FindVersionsWithRows(own, *status, edit.ids, erased->version);
-    done.push_back(*std::move(erased));
     edit.checks_names = false;
+  }
+  if (!copies.empty()) {
+    return Error(Code::kConflict, "it is done in model ", models.front(),
+                 " and its successors, except for those that are copies: ", copies,
+                 ". Erase on their source, and the mirror follows. After a fail-over, publish to each first");
   }
   Erased first = std::move(done.front());
   first.successors.assign(done.begin() + 1, done.end());
