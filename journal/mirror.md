@@ -45,10 +45,29 @@ A publish to a copy is allowed, since that is how one fails over.
 **A wrong choice.** I first let a delta with no base onto a copy, to make failing over easy. A model tester then retried an earlier delta there, with its key, as a scheduler would after an outage. It undid a later one, since keys stay in their cluster.
 Carrying the tables' save times would stop sealed files only, and not a delta that follows one which the copy never got. So each copied table's next delta must name a base, as after a restore. Once one has, an older retry passes again.
 
+## Retry keys
+
+A base on the first delta left a hole: after it, a retry of a delta that only the source had taken applied again. So the keys now travel.
+
+| Option | Verdict |
+|---|---|
+| One time for the model: whatever was saved before it may have been published | Arrays have no time, and they are what an online trainer sends. A queue of deltas under one seal would be refused from its second on. |
+| The keys' short hashes, as spent keys | A retry gets a conflict where its source said "done", and files with no key still pass. |
+| **The source's records of keys, entered under the copy's version** | **Chosen.** The copy then judges retries and reruns with the code that it had, and its pages keep them. A retry returns the first version of the copy that was made after it. |
+
+Each answer to the mirror's watch has the last 16, so a mirror that keeps up makes no further call. One that is further behind fetches up to the catalog's 2,000. Earlier files are refused by the source's time for forgotten deltas, but earlier arrays pass.
+Keys of held versions, rollbacks and rebalances stay behind: their retry would report a change that the copy never made.
+
+Two rules had assumed one key for each version. A page of keys could end within a version, and lose the rest. And "the last delta may be sent again" went by the number, so it excused every delta of a skipped stretch.
+The mirror's own key takes a place too, so a copy remembers as few as half as many of the source's.
+
 ## Erasures
 
 The version records the source's mark of its list. When that changes, the mirror sets the copy's list in the draft that brings the rows, so a copy that takes over still leaves those IDs out.
 Setting the list under `--overwrite` would have lifted whatever only the old source had erased before it failed, which is the usual state when failing back. That is refused until the new source has erased them too.
+
+An erasure that reached a successor which is a copy ended in `unknown_outcome` for ever, and skipped the successors after it. Succeeding with a notice would have left a user's rows served behind an exit code of 0.
+So it now does all the others, and fails with `conflict` until the copy's list has the IDs.
 
 ## Who says what is current
 

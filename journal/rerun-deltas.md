@@ -72,13 +72,15 @@ One table's repeated deletes count only if the delta has nothing new, or a queue
 
 The last nearly went another way: to drop the rule that such rows keep their first time. But a job that fetches a save and its deltas again would then publish the save, be refused its deltas, and leave old rows served. Its deltas are copies, so copies still go by the first time.
 
+A rebuild with `--replay-since` cleared the table's time as any rebuild does, though its rows keep the deltas. A third look found that, and it now keeps the time.
+
 ## What is left
 
 - The refusal comes at the commit, since only then are the rows' checksums known. A dry run misses it. The check is part of composing a version, so it will be repeated when a delta is laid on a later base.
 - Arrays have no time, and files that a rerun seals again have a new one. They look like new changes, and need a key.
 - So does an unsealed copy that only deletes, since the same IDs may well be deleted twice. So does a copy of some tables whose checksums are gone: keeping them all takes 8 MB at 500 tables, in a catalog that is synced at each save.
 - After a table has gone back to its last rebuild's rows, a stray copy of a delta is the very call that a replay begins with. So is the delta itself, if those rows came as whole arrays. These have expected failures.
-- A mirror carries no keys and no times. After a fail-over the first delta to each table needs a base, but once that has come, a delta that only the source took looks new. That has one too.
+- [A mirror carries](mirror.md#retry-keys) only the keys that the source's catalog still has.
 - Keys have no time either, so for arrays a day needs the 4.1 MB, and a catalog that is synced in pieces. Random keys need not be kept beyond the window.
 
 A test allowed etcd 50 bytes for each version until the window is full, and it now takes 61. Even one time of 8 bytes would not have fitted, so the bound was raised by the 21 that were added. [The review](changes-reviewed-for-0.3.0.md#the-bound-on-etcds-bytes) then made it exact.

@@ -410,7 +410,7 @@ void AssignNumber(const Catalog& catalog, const DraftRecord& draft, VersionRecor
       table.overtook = written && (overwrites || (is_backup && goes_back));
     }
     table.withdrawn_in = table.rolled_back || table.overtook ? table.changed_in : LastWithdrawal(old);
-    if (draft.copy && !same) GuardCopiedTable(table);
+    if (draft.copy && !same) GuardCopiedTable(*draft.copy, table);
   }
 }
 

@@ -1,7 +1,11 @@
 #include "control/copies.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
+#include "control/reruns.h"
+#include "control/retry_keys.h"
 #include "protocol/mirror_messages.h"
 
 namespace sheaf {
@@ -16,11 +20,11 @@ Status CheckOwnChange(const VersionRecord* current, const BeginDraft& request) {
   }
   if (request.base || std::ranges::count(request.tables, ChangeKind::kPatch, &TableChange::change) == 0)
     return {};
-  return Error(
-      Code::kConflict, "model ", request.model, " is a copy of ", source->cluster, ':', source->number,
-      ", which may lack earlier deltas or have this one already, and retry keys stay in their cluster: "
-      "if the delta is for the served rows, pass --base ",
-      current->manifest.number);
+  return Error(Code::kConflict, "model ", request.model, " is a copy of ", source->cluster, ':',
+               source->number,
+               ", which may lack earlier deltas or have this one already: if the delta is for the served "
+               "rows, pass --base ",
+               current->manifest.number);
 }
 
 }  // namespace
@@ -31,6 +35,8 @@ Status CheckCopyRules(const Catalog& catalog, const BeginDraft& request) {
     return Error(Code::kInvalidArgument, "a mirror's draft is a plain publish with a base");
   if (request.copy->source.cluster.size() > kMaxLabelBytes)
     return Error(Code::kInvalidArgument, "a source's name has at most ", kMaxLabelBytes, " bytes");
+  if (request.copy->carried.keys.size() > kRememberedKeys)
+    return Error(Code::kInvalidArgument, "a copy brings at most ", kRememberedKeys, " keys");
   const auto is_copy = [&](const DraftRecord& draft) { return draft.model == request.model && draft.copy; };
   if (std::ranges::none_of(catalog.drafts, is_copy)) return {};
   return Error(Code::kConflict, "another mirror has begun a draft");
@@ -61,9 +67,35 @@ Status CheckEqualsSource(const DraftRecord& draft, const VersionRecord& candidat
                draft.copy->source.cluster, ':', draft.copy->source.number);
 }
 
-void GuardCopiedTable(TableRecord& table) {
+void GuardCopiedTable(const CopyTerms& copy, TableRecord& table) {
   table.overtook = true;
   table.withdrawn_in = table.changed_in;
+  int64_t latest_ns = std::max(table.input.rebuilt_ns, copy.carried.forgotten_ns);
+  for (const UsedKey& key : copy.carried.keys) {
+    if (key.delta) latest_ns = std::max(latest_ns, SavedByNs(*key.delta));
+  }
+  table.input.patched_ns = std::max(table.input.patched_ns, latest_ns + 1);
+}
+
+// A held version is not copied, and a rollback or a rebalance means something else in another cluster.
+CarriedKeys KeysToCarry(const Catalog& catalog, const Manifest& version, size_t count) {
+  std::set<uint64_t> held;
+  for (const VersionRecord& each : catalog.versions) {
+    if (each.manifest.held) held.insert(each.manifest.number);
+  }
+  for (const DraftOutcome& outcome : catalog.history) {
+    if (outcome.held) held.insert(outcome.number);
+  }
+  CarriedKeys carried{.forgotten_ns = catalog.Model(version.model).forgotten_ns};
+  const uint64_t model_hash = ModelHash(version.model);
+  for (const UsedKey& key : catalog.used_keys | std::views::reverse) {
+    if (carried.keys.size() == count) break;
+    if (key.model_hash == model_hash && !key.model_dropped && key.number <= version.number &&
+        key.input.value_or(0) != 0 && !held.contains(key.number))
+      carried.keys.push_back(key);
+  }
+  std::ranges::reverse(carried.keys);
+  return carried;
 }
 
 }  // namespace sheaf

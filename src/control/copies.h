@@ -19,6 +19,10 @@ Status ComposeSource(const Catalog& catalog, const DraftRecord& draft, Manifest&
 Status CheckEqualsSource(const DraftRecord& draft, const VersionRecord& candidate);
 
 // No writer knows which of its deltas a copied table has, so the next must name a base, as after a restore.
-void GuardCopiedTable(TableRecord& table);
+// And none of those that came with it may follow as a replay.
+void GuardCopiedTable(const CopyTerms& copy, TableRecord& table);
+
+// On the source: up to `count` keys, for a copy of that version.
+CarriedKeys KeysToCarry(const Catalog& catalog, const Manifest& version, size_t count);
 
 }  // namespace sheaf

@@ -100,7 +100,9 @@ void KeyPages::Cut(Term& term) {
   if (static_cast<size_t>(keys.end() - first) < term.options.keys_per_page) return;
   KeyPage page;
   std::vector<Entry> entries;
-  for (const UsedKey& key : std::span(first, term.options.keys_per_page)) {
+  // A copy's version has several keys.
+  const uint64_t last = std::span(first, term.options.keys_per_page).back().number;
+  for (const UsedKey& key : std::span(first, std::ranges::upper_bound(keys, last, {}, &UsedKey::number))) {
     entries.push_back({key.key_hash, key.model_dropped ? 0 : key.number, key.input.value_or(0),
                        key.fingerprint, key.delta ? HashOfTime(key.delta->saved_ns) : 0});
     page.last = key.number;

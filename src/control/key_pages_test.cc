@@ -111,6 +111,24 @@ class KeyPagesTest : public testing::Test {
   uint64_t sequence_ = 0;
 };
 
+TEST_F(KeyPagesTest, APageEndsWithAllTheKeysOfACopysVersion) {
+  Publish(kPerPage / 4);
+  Catalog source;
+  source.models = term_.catalog.models;
+  const uint64_t first = 10'000;
+  for (uint64_t number = first; number < first + kPerPage; ++number)
+    RememberPublished(source, Delta(number, 0), number, 0);
+  DraftRecord copy = Delta(0, 0);
+  copy.copy = {.carried = {.keys = source.used_keys}};
+  const uint64_t copied = ++term_.catalog.stamp.published;
+  RememberPublished(term_.catalog, copy, copied, 0);
+  Publish(3 * kPerPage);
+  for (const uint64_t number : {first, first + kPerPage - 1}) {
+    const DraftRef ref{{}, Request(number).key, kModel};
+    EXPECT_EQ(FindUsedKey(term_.catalog, ref, term_.key_pages).value_or(UsedKey()).number, copied);
+  }
+}
+
 TEST_F(KeyPagesTest, AKeyGetsItsVersionForADayAtEightASecondInACatalogThatStaysSmall) {
   Publish(4 * kPerPage);
   const size_t bytes = Encode(term_.catalog).size();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/copies.h"
 #include "control/levels.h"
 
 namespace sheaf {
@@ -56,10 +57,14 @@ std::optional<Result<Bytes>> MirrorCalls::Answer(const WatchModel& request, bool
       .founding = catalog.stamp.cluster,
       .skipped = catalog.Skipped(),
       .is_known = is_known};
-  if (version != nullptr && !is_known) answer.version = Describe(term_, catalog, *version);
+  if (version != nullptr && !is_known) {
+    answer.version = Describe(term_, catalog, *version);
+    answer.version->carried = KeysToCarry(catalog, version->manifest, request.keys);
+  }
   for (const DraftRecord& draft : catalog.drafts) {
-    if (draft.model == request.model && draft.copy)
-      answer.copying = {{draft.id, draft.key, draft.model}, *draft.copy};
+    if (draft.model != request.model || !draft.copy) continue;
+    answer.copying = {{draft.id, draft.key, draft.model}, *draft.copy};
+    answer.copying->terms.carried = {};
   }
   return Encode(answer);
 }

@@ -49,11 +49,17 @@ bool IsUnvouched(const DraftRecord& draft) {
          draft.overtakes_deltas && Uid::Parse(draft.key);
 }
 
+// The publish that last changed the table, or null. For a copy's version, the last of those that it brought.
+const UsedKey* LastSent(const Catalog& catalog, const TableRecord& served) {
+  const auto keys = std::ranges::equal_range(catalog.used_keys, served.changed_in, {}, &UsedKey::number);
+  return keys.empty() ? nullptr : keys.size() == 1 ? &keys.front() : &*(keys.end() - 2);
+}
+
 // Whether the table's last delta repeats one that came before `sent`, when both were last published before
 // its rebuild or rollback. Their times cannot tell: writers overtake each other, and deltas share a seal.
 bool GoesOnWithReplay(const Catalog& catalog, const TableRecord& served, const UsedKey& sent) {
-  const auto last = std::ranges::find(catalog.used_keys, served.changed_in, &UsedKey::number);
-  if (sent.number > served.replaced_in || last == catalog.used_keys.end()) return false;
+  const UsedKey* last = LastSent(catalog, served);
+  if (sent.number > served.replaced_in || last == nullptr) return false;
   const std::optional<SentDelta>& repeat = last->delta;
   if (!repeat) return false;
   for (const UsedKey& used : catalog.used_keys | std::views::reverse) {
@@ -237,11 +243,9 @@ Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, cons
     if (saved_ns >= std::max(served.input.patched_ns, rebuilt_ns)) continue;
     const bool is_rebuilt = saved_ns >= served.input.patched_ns;
     if (is_rebuilt && !draft.overtakes_deltas) continue;  // Its base says that it belongs there.
-    if (sent != nullptr && (sent->number == served.changed_in || GoesOnWithReplay(catalog, served, *sent)))
-      continue;
-    const auto last = std::ranges::find(catalog.used_keys, served.changed_in, &UsedKey::number);
-    if (!is_rebuilt && last != catalog.used_keys.end() && i < draft.terms.sent.size() &&
-        HasTable(*last, draft.terms.sent[i]))
+    const UsedKey* last = LastSent(catalog, served);
+    if (sent != nullptr && (sent == last || GoesOnWithReplay(catalog, served, *sent))) continue;
+    if (!is_rebuilt && last != nullptr && i < draft.terms.sent.size() && HasTable(*last, draft.terms.sent[i]))
       continue;
     return Error(
         Code::kConflict,
@@ -255,7 +259,7 @@ Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, cons
 }
 
 int64_t PatchedNsAfter(const DraftRecord& draft, const DraftTable& table, int64_t before_ns) {
-  if (!IsDelta(draft, table)) return 0;
+  if (!IsDelta(draft, table)) return draft.replays ? before_ns : 0;  // A replay keeps the deltas.
   const int64_t saved_ns = SavedNsOf(draft, table);
   // Each comes after the last, even if they share a seal.
   return std::max(before_ns + 1, saved_ns != 0 ? saved_ns : LatestOfParts(draft, &Part::made_ns));

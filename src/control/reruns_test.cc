@@ -4,6 +4,7 @@
 
 #include "control/retry_keys.h"
 #include "control/test_cluster.h"
+#include "protocol/mirror_messages.h"
 
 namespace sheaf {
 namespace {
@@ -101,6 +102,67 @@ TEST_F(RerunsTest, OnlyTheLastDeltaMayBeSentAgain) {
   ExpectRefused({1, 10});
   ExpectRefused({1, 9});  // An archive has rounded its time.
   ExpectRefused({1, 10}, Current());
+}
+
+TEST_F(RerunsTest, NorDoesARebuildThatKeepsTheDeltasLetThemBeReplayed) {
+  BeginDraft rebuild = TestCluster::Replace(NewKey(), {"a"});
+  rebuild.replay_since = Current();
+  ExpectSent({{1, 10}, {2, 20}});
+  ASSERT_EQ(Publish(rebuild, {.part = {.saved_ns = 5}}).message(), "");
+  ExpectRefused({1, 10});
+  ExpectSent({{2, 20}, {3, 30}});
+}
+
+// Its own cluster is the copy, of which table "a" is copied whole.
+class CopysRerunsTest : public RerunsTest {
+ protected:
+  static constexpr Digest kRows{100, 7};
+
+  void Copy(CarriedKeys carried) {
+    BeginDraft request = TestCluster::Replace(NewKey(), {"a", "b"});
+    const TableShape shape = request.tables[0].shape.value_or(TableShape());
+    const std::vector digests = {kRows, kRows};
+    request.base = Current();
+    request.copy = {.checksum = ContentChecksum({.tables = {{"a", shape}, {"b", shape}}}, digests),
+                    .carried = std::move(carried)};
+    cluster_.checksum_of_next_table = kRows.checksum;
+    ASSERT_EQ(cluster_.Publish(request).status().message(), "");
+    cluster_.checksum_of_next_table.reset();
+  }
+  static UsedKey Sent(const Delta& delta) {
+    const TableTally tally{.table = delta.table, .upserts = {1, delta.rows}};
+    return {.key_hash = delta.rows, .input = InputChecksum({&tally, 1}), .delta = SentDelta{delta.saved_ns}};
+  }
+  CarriedKeys Carried(uint32_t count) {
+    return cluster_.Call<WatchedModel>(kWatchModel, WatchModel{.keys = count})
+        ->version.value_or(WatchedVersion())
+        .carried;
+  }
+};
+
+TEST_F(CopysRerunsTest, WhatTheSourceTookIsNoNewDeltaAfterAFailOver) {
+  Copy({.keys = {Sent({1, 20}), Sent({2, 30})}, .forgotten_ns = 10});
+  ExpectRefused({1, 20}, Current());
+  EXPECT_EQ(Send({3, 15}, Current()).message(), "") << "another writer's, which the source never got";
+  cluster_.Elect();
+  for (const Delta& old : {Delta{1, 20}, Delta{2, 30}, Delta{9, 10}}) ExpectRefused(old);
+  ExpectSent({{4, 25}, {5, 40}});
+}
+
+TEST_F(CopysRerunsTest, TheSourcesLastDeltaMayBeSentAgain) {
+  Copy({.keys = {Sent({1, 20}), Sent({2, 30})}});
+  EXPECT_EQ(Send({2, 30}, Current()).message(), "");
+}
+
+TEST_F(CopysRerunsTest, OnlyKeysThatBroughtRowsIntoServiceAreCarried) {
+  ExpectSent({{1, 10}, {2, 20}});
+  const uint64_t last = Current();
+  BeginDraft held = TestCluster::Replace(NewKey(), {"a"});
+  held.hold = true;
+  ASSERT_TRUE(Publish(held, {.sent = {{.table = "a", .upserts = {1, 3}}}}).ok());
+  ASSERT_TRUE(cluster_.Publish(TestCluster::Rollback(NewKey(), last - 1)).ok());
+  const auto number_is = [](uint64_t number) { return testing::Field(&UsedKey::number, number); };
+  EXPECT_THAT(Carried(2).keys, testing::ElementsAre(number_is(last - 1), number_is(last)));
 }
 
 TEST_F(RerunsTest, TheSameRowsMayBeSavedAgainOrComeFromMemory) {

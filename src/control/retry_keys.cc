@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <ranges>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -82,6 +83,22 @@ std::vector<Key> Remember(const Catalog& catalog, std::vector<Key>& keys, const 
     return true;
   });
   return evicted;
+}
+
+// They now name the copy's version. After a fail-back, most are its own.
+void RememberCarried(Catalog& catalog, const std::string& model, const CarriedKeys& carried,
+                     uint64_t number) {
+  std::set<uint64_t> known;
+  for (const UsedKey& key : catalog.used_keys) known.insert(key.key_hash);
+  for (UsedKey key : carried.keys) {
+    if (!known.insert(key.key_hash).second) continue;
+    key.number = number;
+    key.model_hash = ModelHash(model);
+    catalog.used_keys.push_back(std::move(key));
+  }
+  int64_t& forgotten_ns = catalog.EditModel(model).forgotten_ns;
+  forgotten_ns = std::max(forgotten_ns, carried.forgotten_ns);
+  catalog.paged_keys.unpaged_ns = std::max(catalog.paged_keys.unpaged_ns, carried.forgotten_ns);
 }
 
 // Format 1 kept no checksum with a key. The tables that a version replaced have it, while they are retained.
@@ -259,6 +276,7 @@ void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t numb
                      .input = InputOf(draft),
                      .model_hash = ModelHash(draft.model),
                      .delta = DeltaToRemember(draft, unix_s)};
+  if (draft.copy) RememberCarried(catalog, draft.model, draft.copy->carried, number);
   std::string& spent = catalog.spent_keys;
   for (const UsedKey& evicted : Remember(catalog, catalog.used_keys, used, kRememberedKeys)) {
     if (PagedKeys& paged = catalog.paged_keys;

@@ -46,7 +46,8 @@ std::optional<UsedKey> FindUsedKey(const Catalog& catalog, const DraftRef& ref, 
 void ForgetKeys(Catalog& catalog, const std::string& model, uint64_t below = UINT64_MAX);
 
 // For when a draft opens, and when it is published. Each model remembers its own last keys, and those that
-// are dropped or were never made share one list.
+// are dropped or were never made share one list. A mirror's draft brings the source's keys, which go before
+// its own.
 void RememberTry(Catalog& catalog, const DraftRecord& draft);
 void RememberPublished(Catalog& catalog, const DraftRecord& draft, uint64_t number, int64_t unix_s);
 

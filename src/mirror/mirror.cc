@@ -28,6 +28,18 @@ bool IsRace(const Status& failure) {
          code == Code::kUnknownOutcome;
 }
 
+// Those of the versions after `since`, as far as the source's catalog has them.
+Result<CarriedKeys> KeysSince(ControlClient& source, const WatchedVersion& target, uint64_t since) {
+  CarriedKeys carried = target.carried;
+  if (carried.keys.size() == SourceWatch::kKeys && carried.keys.front().number > since) {
+    SHEAF_ASSIGN(WatchedVersion whole,
+                 FetchVersion(source, target.manifest.number, target.manifest.identity, kRememberedKeys));
+    carried = std::move(whole.carried);
+  }
+  std::erase_if(carried.keys, [&](const UsedKey& key) { return key.number <= since; });
+  return carried;
+}
+
 }  // namespace
 
 PublisherOptions Mirror::OptionsFor(const std::string& cluster) {
@@ -194,12 +206,15 @@ Result<CopyJob> Mirror::Begin(const WatchedModel& source, const WatchedModel& co
   BeginDraft request = DescribeCopy(source, copy, crossing, counts);
   request.erasures = std::move(erasures);
   request.min_copies = options_.min_copies;
+  CopyTerms terms = request.copy.value_or(CopyTerms());
+  SHEAF_ASSIGN(terms.carried, KeysSince(source_->control(), target, since.number));
+  request.copy = terms;
   SHEAF_ASSIGN(const DraftStatus draft, copy_->control().Begin(request));
   if (draft.part_count > 1 || !crossing.compared.empty()) {
     options_.notice(Cat("copying ", source.cluster, ':', target.manifest.number, " in ", draft.part_count,
                         " parts", crossing.compared.empty() ? "" : ", by comparing the checksums of rows"));
   }
-  return CopyJob{target, copy.version, {{draft.id, draft.key}, *request.copy}};
+  return CopyJob{target, copy.version, {{draft.id, draft.key}, std::move(terms)}};
 }
 
 Result<CopyJob> Mirror::Join(const WatchedModel& source, const WatchedModel& copy) {

@@ -23,8 +23,9 @@ uint64_t RowsOnAShard(const Manifest& manifest, const std::string& name) {
 
 }  // namespace
 
-Result<WatchedVersion> FetchVersion(ControlClient& control, uint64_t number, const Uid& identity) {
-  SHEAF_ASSIGN(WatchedModel found, control.Watch({.number = number}));
+Result<WatchedVersion> FetchVersion(ControlClient& control, uint64_t number, const Uid& identity,
+                                    uint32_t keys) {
+  SHEAF_ASSIGN(WatchedModel found, control.Watch({.number = number, .keys = keys}));
   if (found.version && found.version->manifest.identity == identity) return *std::move(found.version);
   return Error(Code::kVersionUnavailable, "version ", number, " of ", found.cluster, " has retired");
 }

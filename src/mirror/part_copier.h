@@ -28,7 +28,8 @@ struct Moved {
 
 // A version of the model that has been current. kVersionUnavailable unless it is retained, with that
 // identity.
-Result<WatchedVersion> FetchVersion(ControlClient& control, uint64_t number, const Uid& identity);
+Result<WatchedVersion> FetchVersion(ControlClient& control, uint64_t number, const Uid& identity,
+                                    uint32_t keys = 0);
 
 // It keeps its connections from one part to the next, and shares none, since one connection cannot fill a
 // long link. One thread at a time may use it.

@@ -31,7 +31,7 @@ Result<std::unique_ptr<SourceWatch>> SourceWatch::Start(const ClusterConfig& sou
 void SourceWatch::Follow(bool follows) {
   std::unique_lock lock(mutex_);
   while (!stops_) {
-    WatchModel request{.job = job_, .keeps = keeps_};
+    WatchModel request{.job = job_, .keeps = keeps_, .keys = kKeys};
     if (!std::exchange(hurries_, false) && follows && latest_)
       request.known = latest_->version->manifest.identity;
     // An idle mirror is about to take it, and may be done before the next call.

@@ -17,6 +17,9 @@ namespace sheaf {
 // Any thread may call.
 class SourceWatch {
  public:
+  // Each answer has so many, which spares a mirror that keeps up a round trip.
+  static constexpr uint32_t kKeys = 16;
+
   // Unless it `follows`, it asks only once a second, and so stops without waiting for a held call.
   static Result<std::unique_ptr<SourceWatch>> Start(const ClusterConfig& source, bool follows);
   SourceWatch(const SourceWatch&) = delete;

@@ -224,6 +224,40 @@ struct DraftTerms {
   SHEAF_FIELDS(allow_numbering, declared_rows, ids, wholes, is_export, predecessor, inputs, fewest_rows, sent)
 };
 
+struct SentTables {
+  uint32_t count = 0;
+  std::vector<uint64_t> checksums;  // as in TableInput, and sorted; only the latest deltas keep them
+  int64_t first_saved_ns = 0;       // the earliest of their times
+  SHEAF_FIELDS(count, checksums, first_saved_ns)
+};
+
+// A published delta that came from files (control/reruns.h).
+struct SentDelta {
+  int64_t saved_ns = 0;  // by the trainer's clock
+  int64_t published_unix_s = 0;
+  std::optional<SentTables> tables;  // if it had several
+  SHEAF_FIELDS(saved_ns, published_unix_s, tables)
+};
+
+// The retry key of a published version.
+struct UsedKey {
+  uint64_t key_hash = 0;
+  uint64_t number = 0;
+  uint32_t fingerprint = 0;
+  std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
+  uint64_t model_hash = 0;        // 0 for the default model
+  bool model_dropped = false;
+  std::optional<SentDelta> delta;
+  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, model_dropped, delta)
+};
+
+// What a model knows of its latest publishes, for a copy to know them too.
+struct CarriedKeys {
+  std::vector<UsedKey> keys;  // oldest first
+  int64_t forgotten_ns = 0;   // as in ModelRecord
+  SHEAF_FIELDS(keys, forgotten_ns)
+};
+
 // What makes a publish a mirror's (control/copies.h).
 struct CopyTerms {
   VersionSource source;
@@ -232,7 +266,8 @@ struct CopyTerms {
   // of those that are compared with the copy's.
   VersionId since;
   std::set<std::string> compared;
-  SHEAF_FIELDS(source, checksum, since, compared)
+  CarriedKeys carried;  // of the source's versions after the copy's
+  SHEAF_FIELDS(source, checksum, since, compared, carried)
 };
 
 // How the nodes leave the erased rows out of one table of a candidate.
@@ -363,33 +398,6 @@ struct DraftOutcome {
   std::string overwrote;       // which deltas, in words
   SHEAF_FIELDS(draft, key, label, kind, number, content, error, unix_s, attempt, model, held, model_dropped,
                left_out, overwrote)
-};
-
-struct SentTables {
-  uint32_t count = 0;
-  std::vector<uint64_t> checksums;  // as in TableInput, and sorted; only the latest deltas keep them
-  int64_t first_saved_ns = 0;       // the earliest of their times
-  SHEAF_FIELDS(count, checksums, first_saved_ns)
-};
-
-// A published delta that came from files (control/reruns.h).
-struct SentDelta {
-  int64_t saved_ns = 0;  // by the trainer's clock
-  int64_t published_unix_s = 0;
-  std::optional<SentTables> tables;  // if it had several
-  SHEAF_FIELDS(saved_ns, published_unix_s, tables)
-};
-
-// The retry key of a published version.
-struct UsedKey {
-  uint64_t key_hash = 0;
-  uint64_t number = 0;
-  uint32_t fingerprint = 0;
-  std::optional<uint64_t> input;  // its InputChecksum; format 1 had none
-  uint64_t model_hash = 0;        // 0 for the default model
-  bool model_dropped = false;
-  std::optional<SentDelta> delta;
-  SHEAF_FIELDS(key_hash, number, fingerprint, input, model_hash, model_dropped, delta)
 };
 
 // Some published keys, which are kept beside the catalog on the witnesses' disks (control/key_pages.h).

@@ -23,7 +23,8 @@ struct WatchModel {
   // If set, `keeps` stay as for a NoteReading, and the job's other versions are let go.
   Uid job;
   std::set<uint64_t> keeps;
-  SHEAF_FIELDS(model, number, known, job, keeps)
+  uint32_t keys = 0;  // how many of the latest to give, up to that version's
+  SHEAF_FIELDS(model, number, known, job, keeps, keys)
 };
 
 struct WatchedTable {
@@ -39,7 +40,8 @@ struct WatchedVersion {
   std::vector<std::vector<NodeInfo>> holders;  // for each shard; first those that are up and have it
   DraftRef made_by;                            // unless that was long ago
   uint64_t erasures = 0;                       // the mark of its list
-  SHEAF_FIELDS(manifest, tables, holders, made_by, erasures)
+  CarriedKeys carried;                         // only those that brought rows, and were not held
+  SHEAF_FIELDS(manifest, tables, holders, made_by, erasures, carried)
 };
 
 struct OpenCopy {

@@ -8,7 +8,6 @@ import pytest
 import sheaf
 from tests.bugs.support import StillBrokenError, must_hold
 from tests.interfaces.conftest import cluster
-from tests.interfaces.support import SHEAF, run, running_cluster
 from tests.interfaces.test_saves import Job, Send, job
 
 __all__ = ["cluster", "job"]
@@ -51,16 +50,3 @@ def test_so_is_an_old_delta_after_arrays_have_taken_the_table_back(job: Job) -> 
     assert not send(job, "old")
     job.rebuild()
     must_hold(send(job, "old"), "it undid the rebuild")
-
-
-def test_so_is_one_that_the_source_took_before_a_fail_over(job: Job) -> None:
-    job.rebuild()
-    for value, folder in enumerate(["old", "later", "after"], 1):
-        job.write(f"{folder}/t", value)
-        job.seal(folder)
-    assert not send(job, "old", "--key", "old") + send(job, "later")
-    with running_cluster(job.out.with_name("copy"), "--shards", 1, "--routers", 0) as copy:
-        run(SHEAF, "mirror", "--cluster", job.cluster.folder, "--model", job.model, "--to", copy.folder)
-        job.cluster = copy
-        assert not send(job, "after", "--base", "1")
-        must_hold(send(job, "old", "--key", "old"), "it undid the later deltas")

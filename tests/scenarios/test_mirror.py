@@ -229,16 +229,71 @@ def test_failing_over_and_back_needs_no_overwrite_if_nothing_is_lost(regions: Re
     assert_refused(back.mirror(), "conflict", "--overwrite")
 
 
-def test_a_delta_that_is_retried_on_the_copy_undoes_no_later_one(regions: Regions) -> None:
+def test_a_delta_that_the_source_never_took_needs_a_base_on_the_copy(regions: Regions) -> None:
     source, copy = regions.source, regions.copy
     source.publish({"user": new_rows(range(10)), "geo": new_rows(range(10))})
-    retried = ("--delta", "--key", "g1", source.folder({"user": new_rows([1])}))
-    source.ask("publish", *retried).json()
-    source.publish({"user": new_rows([1])}, "--delta")
+    delta = ("--delta", "--key", "g1", source.folder({"user": new_rows([1])}))
     base = regions.mirror().json()["version"]
-    assert_refused(copy.ask("publish", *retried), "conflict", "is a copy", f"--base {base}")
+    assert_refused(copy.ask("publish", *delta), "conflict", "is a copy", f"--base {base}")
     copy.publish({"geo": new_rows([1])}, "--delta", "--base", base)
-    assert_refused(copy.ask("publish", *retried), "conflict", "--base")
+    assert_refused(copy.ask("publish", *delta), "conflict", "--base")
+
+
+# With 20, the mirror must ask for more keys than its watch gives.
+@pytest.mark.parametrize("later", [1, 20])
+def test_a_delta_that_is_retried_on_the_copy_undoes_no_later_one(regions: Regions, later: int) -> None:
+    source, copy = regions.source, regions.copy
+    source.model = copy.model = regions.model = f"retried-after-{'x' * later}"
+    rows = new_rows(range(10))
+    source.publish({"user": rows})
+    regions.mirror().json()
+    keyed = ("--delta", "--key", "g1", source.folder({"user": new_rows([1])}))
+    keyless = ("--delta", source.folder({"user": new_rows([2])}))
+
+    def send_arrays(cluster: Cluster, value: int) -> int:
+        tables = {"user": ([3], np.full((1, 4), value, np.float32))}
+        return sheaf.publish(cluster.path, tables, delta=True, key=f"arrays-{value}", model=regions.model)
+
+    for delta in (keyed, keyless):
+        source.ask("publish", *delta).json()
+    for value in range(later):
+        send_arrays(source, value)
+    source.publish({"user": (last := new_rows([1, 2, 3]))}, "--delta")
+    base = regions.mirror().json()["version"]
+
+    assert copy.ask("publish", *keyed).json()["version"] == base
+    assert_refused(copy.ask("publish", "--base", base, *keyless), "conflict", "would undo")
+    own = copy.publish({"user": (first := new_rows([4]))}, "--delta", "--base", base)
+    assert copy.ask("publish", *keyed).json()["version"] == send_arrays(copy, 0) == base
+    assert_refused(copy.ask("publish", *keyless), "conflict", "would undo")
+    copy.assert_serves(own, {"user": rows | last | first})
+
+
+def test_an_erasure_names_a_successor_that_is_a_copy_until_its_source_has_erased(regions: Regions) -> None:
+    source, copy = regions.source, regions.copy
+    rows = new_rows(range(10))
+
+    def erase(cluster: Cluster, day: int, *words: str) -> Reply:
+        return cluster.ask("erase", "--model", f"daily-{day}", *words, "user=1")
+
+    for day, cluster in enumerate((copy, source, copy), 1):
+        source.model = copy.model = regions.model = f"daily-{day}"
+        version = cluster.publish({"user": rows})
+        if cluster is source:
+            regions.mirror().json()
+    assert_refused(erase(copy, 1), "conflict", "done in model daily-1", f"daily-2 (from {name_of(source)})")
+    erased = current(copy)["version"]
+    assert erased > version
+    del rows[1]
+    copy.assert_serves(erased, {"user": rows}, gone=[1])
+
+    erase(source, 2).json()
+    regions.model = "daily-2"
+    regions.mirror().json()
+    assert [each["model"] for each in erase(copy, 1).json()["successors"]] == ["daily-3"]
+    lifted = erase(copy, 1, "--lift")
+    assert lifted.code == "ok"
+    assert "daily-2 is a copy" in lifted.err
 
 
 def test_erasures_are_made_at_the_source_and_outlast_a_fail_over(regions: Regions) -> None:
