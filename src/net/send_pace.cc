@@ -15,6 +15,8 @@ constexpr double kAcceleration = 4;
 constexpr double kStepBytesPerS = 512 << 10;
 constexpr double kMostBytesPerS = 4e9;
 constexpr Duration kThroughputMemory = 150ms;
+constexpr double kLateAcksOfAQueue = 4;
+constexpr double kBytesPerAck = 64 << 10;  // at most
 constexpr Duration kToleranceMemory = 30s;
 constexpr Duration kCycle = 4s;
 constexpr Duration kLull = 1s;
@@ -29,14 +31,17 @@ std::optional<double> SendPace::Next(Duration elapsed, Duration wall_clock, cons
   elapsed = std::max(elapsed, kPeriod);
   const SendProgress last = std::exchange(last_, progress);
   const auto bytes = static_cast<double>(progress.acknowledged_bytes - last.acknowledged_bytes);
-  throughput_ += (bytes / Ratio(elapsed, 1s) - throughput_) * Ratio(elapsed, elapsed + kThroughputMemory);
+  throughput_ += (bytes / Ratio(elapsed, 1s) - throughput_) * Ratio(elapsed, elapsed + measured_);
+  measured_ = std::min(measured_ + elapsed, kThroughputMemory);
   since_cut_ += elapsed;
 
   // A peer that is slow to read may put off an acknowledgement, but that then covers all that it has got.
   // Only one that leaves out old bytes proves that they are still on their way, and it takes proof to begin
   // limiting.
   const uint64_t old_bytes = std::exchange(sent_before_last_, last.sent_bytes);
-  const bool proven = limit_ || (bytes > 0 && progress.acknowledged_bytes < old_bytes);
+  if (bytes > 0) late_acks_ = last.acknowledged_bytes < old_bytes ? late_acks_ + 1 : 0;
+  const bool proven =
+      (limit_ || (bytes > 0 && progress.acknowledged_bytes < old_bytes)) && late_acks_ >= LateAcksNeeded();
   // The smoothed delay outlasts its queue, so some bytes must also have been under way for a whole period.
   const Duration delay = progress.acknowledged_bytes < last.sent_bytes ? progress.queue_delay : 0ms;
 
@@ -61,6 +66,13 @@ std::optional<double> SendPace::Next(Duration elapsed, Duration wall_clock, cons
     limit_ = std::max(Rate() * kCut, kLeastBytesPerS);
   }
   return limit_;
+}
+
+// A queue delays every packet, and a host's stall only those that it catches. But a slow sender hears too
+// seldom to wait for the difference.
+int SendPace::LateAcksNeeded() const {
+  const double acks_per_s = limit_.value_or(kMostBytesPerS) / kBytesPerAck;
+  return static_cast<int>(std::min(kLateAcksOfAQueue, acks_per_s * Ratio(kCutInterval / 2, 1s)));
 }
 
 double SendPace::Rate() const { return std::min(limit_.value_or(kMostBytesPerS), throughput_); }

@@ -6,7 +6,7 @@
 // One sender cannot tell a queue that it shares with its like from a delay that yielding will not shorten. So
 // all that have met a delay slow down together, for a lull in every few seconds of the wall clock, and accept
 // the delay that stays through two lulls. If their clocks differ, they accept more and yield less.
-// See journal/bugs/uploads-crowd-out-lookups.md.
+// See journal/bugs/uploads-crowd-out-lookups.md and a-stall-is-no-queue.md.
 #pragma once
 
 #include <cstdint>
@@ -55,6 +55,7 @@ class SendPace {
     std::optional<Duration> peak;  // Of the delay, once the senders' own queue has had time to drain.
   };
 
+  [[nodiscard]] int LateAcksNeeded() const;
   [[nodiscard]] double Rate() const;
   void EndLull();
   void SpeedUp(Duration elapsed);
@@ -62,6 +63,8 @@ class SendPace {
   SendProgress last_;
   uint64_t sent_before_last_ = 0;
   double throughput_ = 0;  // Smoothed, in bytes a second.
+  Duration measured_{};    // The time over which it is.
+  int64_t late_acks_ = 0;  // Periods with a late acknowledgement, since one with a prompt one.
   std::optional<double> limit_;
   Tolerance tolerance_;
   Duration since_cut_{};

@@ -46,6 +46,12 @@ class SharedLink {
     return outcome;
   }
 
+  // As if a host did not run. Its packets wait, however few they are.
+  void Stall(Duration length) {
+    free_at_ = std::max(free_at_, now_) + length;
+    Run(length);
+  }
+
   // As if each sender went on with a new connection, after `pause`.
   void Reconnect(Duration pause) {
     for (Sender& sender : senders_) {
@@ -194,6 +200,19 @@ TEST(SendPaceTest, ADelayThatComesAndGoesDoesNotStarveTheSenders) {
   }
 }
 
+TEST(SendPaceTest, AHostThatStallsAgainAndAgainIsNoQueue) {
+  Random random(1);
+  for (int upload = 0; upload < 100; ++upload) {
+    SharedLink link(1, 300e6);
+    double used = 0;
+    for (int stall = 0; stall < 20; ++stall) {
+      link.Stall(kStep * (5 + random.Below(100)));
+      used += link.Run(kStep * (20 + random.Below(60))).used_share / 20;
+    }
+    ASSERT_GT(used, 0.5) << upload;
+  }
+}
+
 // It fails once the bug is fixed.
 TEST(SendPaceTest, KnownGapASenderIsSlowUntilItHasLearnedThatADelayIsNotItsOwn) {
   SharedLink link(1, 50e6);
@@ -208,7 +227,7 @@ TEST(SendPaceTest, KnownGapASenderIsSlowUntilItHasLearnedThatADelayIsNotItsOwn) 
   };
   const double at_first = share_used_in(8);
   share_used_in(50);
-  EXPECT_LT(at_first, share_used_in(8) / 3);
+  EXPECT_LT(at_first, share_used_in(8) / 2);
 }
 
 }  // namespace
