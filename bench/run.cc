@@ -350,8 +350,8 @@ Status RunBenchmark(RunOptions options) {
     SHEAF_TRY(workload.SetStream(
         {options.trainers.value_or(usual.writers), usual.every_ms, options.delta_rows.value_or(usual.rows)}));
   }
-  if (workload.spec().stream && options.system.follow && !options.calm)
-    return Error(Code::kInvalidArgument, "--follow cannot know the order of a stream's deltas");
+  if (workload.spec().stream.value_or(StreamSpec()).writers > 1 && options.system.follow && !options.calm)
+    return Error(Code::kInvalidArgument, "--follow cannot know the order of several trainers' deltas");
   Benchmark benchmark(std::move(options), std::move(workload));
   SHEAF_TRY(benchmark.Prepare());
   return benchmark.Run(rates);

@@ -304,6 +304,15 @@ class Session::Run {
     StreamTally& stream = tally_.stream.emplace(StreamTally{.rankers = shape_.clients});
     const LocalCluster* local = session_.cluster_->local();
     const Duration length = FromSeconds(plan_.duration_s);
+    std::vector<uint64_t> order;
+    if (session_.options_.follow) {
+      for (const StreamedDelta& delta : DeltasDue(spec_, length)) {
+        session_.versions_[session_.NextNumber()] = tally_.versions.size();
+        tally_.versions.push_back({.name = Cat("version ", session_.version()), .delta = true});
+        order.push_back(delta.number);
+      }
+      return session_.reference_.FollowStream(order);
+    }
     std::jthread gauge([&] {
       for (int step = 0; local != nullptr && step < StreamTally::kFootprints; ++step) {
         if (!abandoned_.SleepUntil(playback.start() + (length * step / StreamTally::kFootprints))) return;
@@ -314,7 +323,6 @@ class Session::Run {
                  RunTrainers({session_.workload_.dir(), session_.cluster_->path(), *spec_.stream,
                               playback.start().time_since_epoch(), length}));
     usage.AddCpu("publisher", training.cpu_s);
-    std::vector<uint64_t> order;
     for (const StreamedDelta& delta : training.deltas) {
       if (!delta.failure.ok()) {
         if (stream.failed++ == 0)

@@ -16,6 +16,7 @@ Result<StreamRows> StreamRows::Of(const WorkloadSpec& spec) {
   if (!spec.stream) return Error(Code::kInvalidArgument, "the workload has no stream");
   StreamRows stream;
   SHEAF_ASSIGN(stream.tables_, SeededTable::AllOf(spec));
+  stream.base_ = spec.versions.size() - 1;
   uint64_t weighted_rows = 0;
   for (const SeededTable& table : stream.tables_)
     weighted_rows += table.table().rows() + (uint64_t{kHotRowsChangeMoreOften - 1} * table.table().hot_rows);
@@ -66,7 +67,7 @@ bool StreamRows::Read(size_t applied, size_t table, uint64_t id, std::byte* row)
     if (const auto later = std::ranges::lower_bound(turns, applied); later != turns.begin())
       return MakeRow(order_[*std::prev(later)], table, id, row);
   }
-  return first.Read(0, id, row);
+  return first.Read(base_, id, row);
 }
 
 }  // namespace sheaf::bench

@@ -35,6 +35,7 @@ class StreamRows {
   bool MakeRow(uint64_t delta, size_t table, uint64_t id, std::byte* row) const;
 
   std::vector<SeededTable> tables_;
+  size_t base_ = 0;  // The version that the first delta changes.
   uint32_t slices_ = 1, hot_slices_ = 1;
   std::vector<uint64_t> order_;
   // For each slice: the places in that order of the deltas that rewrite it.

@@ -107,7 +107,8 @@ void Tally::ExcuseDoubts() {
 Status Tally::Merge(const Tally& other) {
   if (setup["workload"] != std::map(other.setup)["workload"] || duration_s != other.duration_s ||
       deadline_ms != other.deadline_ms || spike_factor != other.spike_factor ||
-      versions.size() != other.versions.size()) {
+      stream.has_value() != other.stream.has_value() ||
+      (!stream && versions.size() != other.versions.size())) {
     return Error(Code::kInvalidArgument,
                  "it is not from the same workload, duration and settings as the first");
   }
@@ -121,10 +122,20 @@ Status Tally::Merge(const Tally& other) {
   shortest_repeat_s = std::min(shortest_repeat_s, other.shortest_repeat_s);
   is_void = is_void || other.is_void;
   stopped_early = stopped_early || other.stopped_early;
+  // A follower also expects the deltas that a trainer was too late for.
+  versions.resize(std::min(versions.size(), other.versions.size()));
   for (size_t v = 0; v < versions.size(); ++v) {
-    const double switched_s = std::max(versions[v].switched_s, other.versions[v].switched_s);
-    if (other.versions[v].started_s) versions[v] = other.versions[v];
-    versions[v].switched_s = switched_s;
+    const VersionTimes own = versions[v], theirs = other.versions[v];
+    if (theirs.started_s) versions[v] = theirs;
+    versions[v].first_s = std::min(own.first_s, theirs.first_s);
+    // So these hold on every machine.
+    for (const auto share : {&VersionTimes::half_s, &VersionTimes::most_s, &VersionTimes::switched_s})
+      versions[v].*share = std::max(own.*share, theirs.*share);
+  }
+  if (stream) {
+    const uint32_t rankers = stream->rankers + other.stream->rankers;
+    if (!other.stream->confirmed.empty()) stream = other.stream;
+    stream->rankers = rankers;
   }
   faults.insert(faults.end(), other.faults.begin(), other.faults.end());
   problems.insert(problems.end(), other.problems.begin(), other.problems.end());

@@ -47,6 +47,19 @@ Status Publish(Publisher& publisher, const WorkloadSpec& spec, const StreamRows&
 
 }  // namespace
 
+// Each writer has its own moment in the period, so some are close together.
+std::vector<StreamedDelta> DeltasDue(const WorkloadSpec& spec, Duration length) {
+  const StreamSpec& stream = *spec.stream;
+  const double periods = Seconds(length) * 1000 / stream.every_ms;
+  std::vector<StreamedDelta> deltas;
+  for (uint64_t number = 0;; ++number) {
+    const uint64_t period = number / stream.writers;
+    if (static_cast<double>(period + 1) >= periods) return deltas;
+    const double moment = Seeded(spec.recipe->seed, Stream::kDelta, number % stream.writers).Fraction();
+    deltas.push_back({.number = number, .due_s = (period + moment) * stream.every_ms / 1000});
+  }
+}
+
 Result<Training> RunTrainers(const TrainerOrders& orders) {
   const Bytes input = Encode(orders);
   SHEAF_ASSIGN(const ProgramOutput output,
@@ -66,16 +79,8 @@ Status Train() {
   const WorkloadSpec& spec = workload.spec();
   SHEAF_ASSIGN(const StreamRows stream, StreamRows::Of(spec));
 
-  // Each writer has its own moment in the period, so some are close together.
   const uint32_t writers = orders.stream.writers;
-  std::vector<StreamedDelta> deltas;
-  const double periods = Seconds(orders.length) * 1000 / orders.stream.every_ms;
-  for (uint64_t number = 0;; ++number) {
-    const uint64_t period = number / writers;
-    if (static_cast<double>(period + 1) >= periods) break;
-    const double moment = Seeded(spec.recipe->seed, Stream::kDelta, number % writers).Fraction();
-    deltas.push_back({.number = number, .due_s = (period + moment) * orders.stream.every_ms / 1000});
-  }
+  std::vector<StreamedDelta> deltas = DeltasDue(spec, orders.length);
   std::vector<std::unique_ptr<Publisher>> publishers(writers);
   for (std::unique_ptr<Publisher>& publisher : publishers) {
     SHEAF_ASSIGN(publisher, Publisher::Connect({.cluster = orders.cluster}));

@@ -36,6 +36,9 @@ struct Training {
   double cpu_s = 0;
 };
 
+// Their numbers and due times. The workload must have a stream.
+std::vector<StreamedDelta> DeltasDue(const WorkloadSpec& spec, Duration length);
+
 // Runs this program's kTrainersCommand, on the caller's cores, and waits for it.
 Result<Training> RunTrainers(const TrainerOrders& orders);
 // That command. It reads its orders from standard input.

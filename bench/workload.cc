@@ -244,8 +244,9 @@ Result<Workload> Workload::Open(const std::filesystem::path& dir, Paging paging)
 
 Status Workload::SetStream(const StreamSpec& stream) {
   constexpr uint32_t kMostWriters = 64, kFewestRows = 100, kShortestPeriodMs = 10;
-  if (!spec_.seeded() || spec_.versions.size() != 1)
-    return Error(Code::kInvalidArgument, "a stream needs a seeded workload with one version, such as online");
+  if (!spec_.seeded() || spec_.versions.size() != spec_.preloaded())
+    return Error(Code::kInvalidArgument,
+                 "a stream needs a seeded workload with no later versions, such as online");
   if (stream.writers == 0 || stream.writers > kMostWriters || stream.rows < kFewestRows ||
       !(stream.every_ms >= kShortestPeriodMs)) {
     return Error(Code::kInvalidArgument, "a stream has 1 to ", kMostWriters,

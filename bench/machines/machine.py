@@ -32,7 +32,6 @@ from bench.machines.servers import Folders, Servers
 from bench.machines.step import BARE_LEAD_S, Step
 from bench.machines.variant import make_variant
 
-PUBLISHER_RATE = 2.0  # requests/s from its machine, on top of the rankers'
 TIME_TO_FORM_S = 90
 WATCH_INTERVAL_S = 0.5
 BARE_PORT_OFFSET = 1000
@@ -82,8 +81,8 @@ class Run:
         self._workload = folders.scratch / "workload"
         self._spec = json.loads((folders.workloads / step.workload / "workload.json").read_text())
         self._versions = [version["dir"] for version in self._spec["versions"]]
-        if step.until:
-            del self._versions[self._versions.index(step.until) + 1 :]
+        if until := step.holds if step.stream_rows else step.until:
+            del self._versions[self._versions.index(until) + 1 :]
         self._seeded = self._spec.get("recipe", {}).get("seeded", False)
         self._drafts = ["--drafts", f"{step.name}-{round(start)}"]
         self._writers = (
@@ -173,6 +172,7 @@ class Run:
                 holds=step.holds,
                 lanes=step.lanes * self._seeded,
                 whole_lanes=step.whole_lanes,
+                stream_rows=step.stream_rows,
             )
         for part, host in enumerate(self._deployment.writers):
             if host == self._me and self._seeded:
@@ -240,7 +240,8 @@ class Run:
             self._save("load", {"took_s": took_s, "versions": ask(self._folders, self._client, "versions")})
             if took_s > self._step.load_s:
                 raise RuntimeError("the rankers began before the version was there: raise load_s")
-        self._generate("publisher", [PUBLISHER_RATE] * len(self._step.rates), "--rankers", 1, *self._writers)
+        rates = [rate / self._step.rankers for rate in self._rates_here()]  # of one more ranker
+        self._generate("publisher", rates, "--rankers", 1, *self._writers)
 
     def _follow(self) -> None:
         hosts = list(self._deployment.rankers())
