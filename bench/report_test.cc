@@ -124,6 +124,19 @@ TEST(ReportTest, SavedPartsAddUpAndTheSlowestClientSetsTheSwitch) {
   EXPECT_FALSE(follower.Merge(publisher).ok());
 }
 
+TEST(ReportTest, AFollowerOfAStreamIsJudgedByTheDeltasThatWereConfirmed) {
+  Tally publisher = Flawless(), follower = Flawless();
+  publisher.stream = {.confirmed = {{.due_s = 10}}, .rankers = 1};
+  publisher.versions = {{.delta = true, .started_s = 10, .switched_s = 11, .first_s = 11}};
+  follower.stream = {.rankers = 5};
+  follower.versions = {{.delta = true, .switched_s = 12, .first_s = 10.5}, {.delta = true}};
+  ASSERT_TRUE(follower.Merge(publisher).ok());
+  EXPECT_THAT(GateFailures(follower), testing::IsEmpty());
+  EXPECT_EQ(follower.stream->rankers, 6);
+  EXPECT_THAT(ReportJson(follower).text(), testing::AllOf(HasSubstr(R"("first_ranker": {"p50_s": 0.5,)"),
+                                                          HasSubstr(R"("visible": {"p50_s": 2,)")));
+}
+
 TEST(BalanceTest, TheSettledFigureLeavesOutTwoSecondsAfterAJump) {
   const std::vector<double> jumps_s = {1};
   const Balance balance = Balance::OfLoad({{1, 1}, {4, 0}, {3, 1}, {5, 3}}, jumps_s);
