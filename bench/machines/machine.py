@@ -173,6 +173,7 @@ class Run:
                 lanes=step.lanes * self._seeded,
                 whole_lanes=step.whole_lanes,
                 stream_rows=step.stream_rows,
+                stream_every_ms=step.stream_every_ms,
             )
         for part, host in enumerate(self._deployment.writers):
             if host == self._me and self._seeded:

@@ -30,9 +30,9 @@ class Step:
     load_s: int = 0
     holds: str = "v1"  # Or else name the workload's version that an earlier step left current.
     until: str = ""  # if set, a full run publishes no version after this one
-    stream_rows: int = (
-        0  # if set, it publishes a delta of so many every second instead, and ends the workload
-    )
+    # If set, it publishes deltas of so many rows instead, on top of `holds`. A later step needs a new load.
+    stream_rows: int = 0
+    stream_every_ms: int = 1000
     lanes: int = 0  # for that publish; 0 for the planner's choice
     whole_lanes: bool = False  # each of them holds every table
     rebalance: bool = False  # instead of that publish

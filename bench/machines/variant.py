@@ -42,6 +42,7 @@ def make_variant(
     lanes: int = 0,
     whole_lanes: bool = False,
     stream_rows: int = 0,
+    stream_every_ms: int = 1000,
 ) -> None:
     """The version `holds`, and those before it, count as loaded before the run."""
     shutil.rmtree(folder, ignore_errors=True)
@@ -54,7 +55,7 @@ def make_variant(
     if lanes:
         spec |= {"lanes": lanes, "whole_lanes": whole_lanes}
     if stream_rows:
-        spec["stream"] = {"writers": 1, "every_ms": 1000, "rows": stream_rows}
+        spec["stream"] = {"writers": 1, "every_ms": stream_every_ms, "rows": stream_rows}
     (folder / "workload.json").write_text(json.dumps(spec))
     for part in filter(Path.is_dir, source.iterdir()):
         if ids and part.name == "requests":
