@@ -50,13 +50,22 @@ void Admission::Add(Lookups& lookups, const Routes& routes) {
 }
 
 // A lookup comes half-way through a cycle, on average. The mean patience counts, so that a hurried caller
-// does not undo the merging for all.
+// does not undo the merging for all. When a router stops, the others get its lookups as hedges, which are all
+// hurried. Leaving sooner for them would double the calls too. See journal/a-router-that-rests.md.
 Time Admission::DepartureTime(size_t flights_under_way) const {
   if (!held_.empty() || boarding_bytes_ >= tuning::kFullFlightBytes) return {};
   const bool merges = timetable_.last_was_merged.load(std::memory_order_relaxed);
-  const Duration cycle = std::max((merges ? 2 : 1) * boarding_patience_ / std::ssize(boarding_),
+  const Duration patience = boarding_patience_ / std::ssize(boarding_);
+  const Duration cycle = std::max((merges ? 2 : 1) * patience,
                                   flights_under_way >= tuning::kQuietFlights ? tuning::kBoardingWindow : 0ns);
-  return std::min(merges ? NextBeat(cycle_began_, cycle) : cycle_began_ + cycle, leave_by_);
+  if (!merges) return std::min(cycle_began_ + cycle, leave_by_);
+  const Duration shortest_cycle =
+      std::min(tuning::kTimePerSending * sending_took_, tuning::kLongestCycleInPatiences * patience);
+  return std::max(std::min(NextBeat(cycle_began_, cycle), leave_by_), cycle_began_ + shortest_cycle);
+}
+
+void Admission::NoteSent(Time now) {
+  if (sending_since_ != kNever) sending_took_ = now - std::exchange(sending_since_, kNever);
 }
 
 Lookups Admission::TakeDeparting(size_t flights_under_way, Time now, Answers& refused) {
@@ -100,6 +109,7 @@ Lookups Admission::TakeDeparting(size_t flights_under_way, Time now, Answers& re
   if (held_.empty() && shed_at_ != kNever) Shed(now, refused);
   bytes_in_flight_ += bytes;
   budget_->Take(bytes);
+  sending_since_ = now;
   timetable_.last_departure.store(now, std::memory_order_relaxed);
   timetable_.last_was_merged.store(departing.size() > 2, std::memory_order_relaxed);
   return departing;

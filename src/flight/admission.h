@@ -27,7 +27,8 @@ struct Timetable {
 };
 
 // 1. A quiet reader's lookup leaves at once. Any other waits for company: a router's for as long as its
-//    callers would gladly wait, and a busy reader's until a flight ends or the window does.
+//    callers would gladly wait, and a busy reader's until a flight ends or the window does. A router waits
+//    longer, even with hurried lookups, rather than spend most of its time on sending.
 // 2. The bytes in flight are bounded. At that limit, callers take turns by bytes, and a lookup that has
 //    waited for a part of its time is refused.
 // 3. Threads that share a budget take turns at it.
@@ -45,6 +46,8 @@ class Admission {
   // Those that should leave together now, which then count as in flight. Ask until there are none, after any
   // other call and at next_tick().
   Lookups TakeDeparting(size_t flights_under_way, Time now, Answers& refused);
+  // The calls of those that left have been made.
+  void NoteSent(Time now);
   void Release(size_t bytes);
   // Some lookup has been cancelled.
   void ReviewAll() { shed_at_ = {}; }
@@ -74,6 +77,8 @@ class Admission {
   Duration boarding_patience_{};  // their sum
   Time cycle_began_;
   Time leave_by_;  // for the most hurried
+  Time sending_since_ = kNever;
+  Duration sending_took_{};
 
   // By turn, which is the bytes that its caller will have been served by then.
   std::multimap<uint64_t, PendingLookup> held_;

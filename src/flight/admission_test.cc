@@ -110,6 +110,31 @@ TEST_F(AdmissionTest, PatientLookupsWaitLongerOnlyWhileFlightsGatherSeveral) {
   }
 }
 
+TEST_F(AdmissionTest, TheLongerARouterTakesToSendTheLongerItsCycleEvenForHurriedLookups) {
+  patience_ = 1ms;
+  now_ = NextBeat(now_, 2ms);
+  Add(admission_, 12ms);
+  Add(admission_, 12ms);
+  Add(admission_, 12ms);
+  ASSERT_EQ(Depart(), 3);
+  for (const auto& [took, cycle] : {std::pair{100us, 1000us}, std::pair{600us, 1800us},
+                                    std::pair{1000us, 3000us}, std::pair{2000us, 4000us}}) {
+    FinishLast();
+    admission_.NoteSent(now_ + took);
+    for (int i = 0; i < 3; ++i) Offer(5ms);
+    ASSERT_EQ(admission_.next_tick(), now_ += cycle);
+    ASSERT_EQ(Depart(), 3);
+  }
+}
+
+TEST_F(AdmissionTest, CallersWithNoPatienceNeverWaitForThat) {
+  for (int i = 0; i < 3; ++i) Add(admission_, 12ms);
+  ASSERT_EQ(Depart(), 3);
+  FinishLast();
+  admission_.NoteSent(now_ += 1ms);
+  EXPECT_EQ(Offer(), 1);
+}
+
 // At the limit
 
 TEST_F(AdmissionTest, AQuietCallerPassesOneThatFloods) {

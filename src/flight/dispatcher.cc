@@ -236,12 +236,14 @@ void Dispatcher::ReviewFlights(Time now, Time seen_until) {
 }
 
 void Dispatcher::NoteSent(Time now) {
+  admission_.NoteSent(now);
   for (auto flight = flights_.rbegin(); flight != flights_.rend() && flight->timings().sent_at == Time();
        ++flight)
     flight->NoteSent(now);
 }
 
 void Dispatcher::HandOver(Time now) {
+  admission_.NoteSent(now);
   for (Answered& answered : std::exchange(answered_, {})) {
     waits_.Record(answered, now);
     PendingLookup& lookup = answered.lookup;

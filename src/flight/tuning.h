@@ -109,6 +109,9 @@ inline constexpr int kTimePerPatience = 12;
 inline constexpr int kGapPerPatience = 6;
 // No lookup waits for company for more than one part in so many of its time.
 inline constexpr int kTimePerCycle = 5;
+// Unless a router would then be sending for over one part in so many of its time. That has a limit too.
+inline constexpr int kTimePerSending = 3;
+inline constexpr int kLongestCycleInPatiences = 4;
 // With so many flights under way, a reader is busy: further lookups wait for company, for the window at most.
 inline constexpr size_t kQuietFlights = 2;
 inline constexpr Duration kBoardingWindow = 1ms;
