@@ -74,15 +74,17 @@ class RankerProcesses : public Clients {
     for (const pid_t pid : pids_) waitpid(pid, nullptr, 0);
   }
 
-  Status Start(const ClientSpec& spec, const Workload& workload) {
+  Status Start(const ClientSpec& spec, uint32_t per_process, const Workload& workload) {
     const ScopedCores inherited(spec.cores);
     Connect order{std::filesystem::absolute(workload.dir()), spec};
-    order.spec.count = 1;
+    const uint32_t processes = (spec.count + per_process - 1) / per_process;
     // As many connect at once as would in one process.
-    for (uint32_t replied = 0; replied < spec.count;) {
-      if (pids_.size() < std::min<size_t>(spec.count, replied + spec.cores.size())) {
+    const size_t at_once = std::max<size_t>(spec.cores.size() / per_process, 1);
+    for (uint32_t replied = 0; replied < processes;) {
+      if (pids_.size() < std::min<size_t>(processes, replied + at_once)) {
+        order.spec.count = std::min(per_process, spec.count - order.spec.first);
         SHEAF_TRY(StartOne(order));
-        ++order.spec.first;
+        order.spec.first += order.spec.count;
       } else {
         SHEAF_TRY(Receive<Reply>(sockets_[replied++].get()));
       }
@@ -131,9 +133,10 @@ Result<std::unique_ptr<Clients>> ConnectClients(const ClientSpec& spec) {
   return spec.ports.empty() ? SheafClients::Connect(spec) : PeerClients::Connect(spec);
 }
 
-Result<std::unique_ptr<Clients>> StartRankerProcesses(const ClientSpec& spec, const Workload& workload) {
+Result<std::unique_ptr<Clients>> StartRankerProcesses(const ClientSpec& spec, uint32_t per_process,
+                                                      const Workload& workload) {
   auto rankers = std::make_unique<RankerProcesses>();
-  SHEAF_TRY(rankers->Start(spec, workload));
+  SHEAF_TRY(rankers->Start(spec, per_process, workload));
   return std::unique_ptr<Clients>(std::move(rankers));
 }
 
@@ -147,7 +150,8 @@ Status RunRanker() {
     while (workload.added().size() < prepare.added.size())
       SHEAF_TRY(workload.AddRequests(prepare.added[workload.added().size()]));
     SHEAF_ASSIGN(Playback playback, Playback::Join(workload, prepare.playback));
-    TouchRequests(workload, playback.attempts(connect.spec.first));
+    for (uint32_t i = 0; i < connect.spec.count; ++i)
+      TouchRequests(workload, playback.attempts(connect.spec.first + i));
     SHEAF_TRY(Send(STDOUT_FILENO, Reply()));
     SHEAF_TRY(Receive<Empty>(STDOUT_FILENO));
     SHEAF_TRY(clients->Play(playback));

@@ -65,6 +65,12 @@ TEST_F(RunTest, RankersInProcessesOfTheirOwnSeeEveryVersion) {
   EXPECT_THAT(run.out, testing::ContainsRegex(R"("visible_s": \[[0-9.]+, [0-9.]+, [0-9.]+\])"));
 }
 
+TEST_F(RunTest, ManyRankersShareAFewProcessesAndAllTheirRequestsAreSent) {
+  const ProgramOutput run = Bench({"--shards", "1", "--rankers", "35"});
+  EXPECT_THAT(run.out, AllOf(HasSubstr(R"("wrong": 0, "errors": 0,)"), HasSubstr(R"("on_time_share": 1,)")))
+      << run.err;
+}
+
 TEST_F(RunTest, ABreakdownHasEveryTableAndSurvivesMerging) {
   const std::string part = files_.path() / "part";
   const ProgramOutput run =

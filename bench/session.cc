@@ -411,8 +411,10 @@ Result<std::unique_ptr<Session>> Session::Open(const Workload& workload, Referen
                   .pin = layout.pin && !options.rankers};
   SHEAF_TRY(options.is_sheaf() ? session->OpenSheaf(spec) : session->OpenPeers(spec));
   session->client_spec_ = spec;
-  SHEAF_ASSIGN(session->clients_,
-               options.processes ? StartRankerProcesses(spec, workload) : ConnectClients(spec));
+  const uint32_t per_process = options.processes ? 1 : kMostRankersInAProcess;
+  SHEAF_ASSIGN(session->clients_, options.processes || spec.count > per_process
+                                      ? StartRankerProcesses(spec, per_process, workload)
+                                      : ConnectClients(spec));
   if (options.is_sheaf() && !options.loaded && !options.no_rebalance) SHEAF_TRY(session->Rebalance(rate));
   if (options.delay_ms > 0 || options.loss_percent > 0) {
     const auto delay =
