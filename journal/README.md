@@ -50,6 +50,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | [a-routers-cycle](a-routers-cycle.md) | 2027-01-08 | A router reads everything, sends and answers, with one wait. | `src/flight/admission.h` | Stands |
 | [one-beat](one-beat.md) | 2027-01-09 | Routers and nodes that work on one beat wake nodes less often. | `experiments/servers-cost` | **0.3.0:** replaced by [tuning-flights](tuning-flights.md) |
 | [tuning-flights](tuning-flights.md) | 2027-01-10 | Nodes and routers work on one beat, and readers spread only from a node that has its own processor. Other changes gained too little. | `src/base/beat.h`, `src/model/load_meter.h` | Stands |
+| [a-router-that-rests](a-router-that-rests.md) | 2027-01-10 | A router sends for a third of its time at most, even for hurried lookups. | `src/flight/admission.cc` | Stands |
 | [a-measured-pace](a-measured-pace.md) | 2027-01-09 | Each serving thread measures how fast to ask memory for rows. | `experiments/gather-pace` | **0.3.0:** stands, with [other paces](rows-stay-packed.md) |
 | [earlier-figures](earlier-figures.md) | 2027-01-09 | The rates of earlier commits, with a busy client and overload. | `bench/results` | Replaced |
 | [a-lone-lookup](a-lone-lookup.md) | 2027-01-08 | The caller sends a lone lookup's calls, and the client's thread wakes once. | `src/driver/driver.h` | **0.3.0:** stands, and [flights](flights.md) add a seat |
