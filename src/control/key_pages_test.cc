@@ -129,6 +129,15 @@ TEST_F(KeyPagesTest, APageEndsWithAllTheKeysOfACopysVersion) {
   }
 }
 
+TEST_F(KeyPagesTest, ACopyThatWasDroppedAndMadeAgainKnowsItsSourcesDeltas) {
+  Publish(2);
+  DraftRecord copy = Delta(0, 0);
+  copy.copy = {.carried = {.keys = term_.catalog.used_keys}};
+  ForgetKeys(term_.catalog, kModel);
+  RememberPublished(term_.catalog, copy, current_.tables[0].changed_in = 3, 0);
+  EXPECT_EQ(Commit(Delta(1, SavedNs(1))), Code::kConflict);
+}
+
 TEST_F(KeyPagesTest, AKeyGetsItsVersionForADayAtEightASecondInACatalogThatStaysSmall) {
   Publish(4 * kPerPage);
   const size_t bytes = Encode(term_.catalog).size();

@@ -89,7 +89,9 @@ std::vector<Key> Remember(const Catalog& catalog, std::vector<Key>& keys, const 
 void RememberCarried(Catalog& catalog, const std::string& model, const CarriedKeys& carried,
                      uint64_t number) {
   std::set<uint64_t> known;
-  for (const UsedKey& key : catalog.used_keys) known.insert(key.key_hash);
+  for (const UsedKey& key : catalog.used_keys) {
+    if (!key.model_dropped) known.insert(key.key_hash);
+  }
   for (UsedKey key : carried.keys) {
     if (!known.insert(key.key_hash).second) continue;
     key.number = number;
