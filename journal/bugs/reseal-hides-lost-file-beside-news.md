@@ -18,7 +18,8 @@ Each folder keeps only its last losses, and only while it has older files.
 **What it broke.** A model tester found two faults in its first form, and both parts are undone. It held lone and loose files to any loss beside them, and so refused `best.ckpt` beside rotated checkpoints.
 And it advised `--skip deleted.npy`, which also passed over other tables' deletes.
 
-**Left.** A loss beside such files [looks like a rotation](../inputs-that-look-alike.md). A loss that `--skip` excuses replaces the note of an earlier one in the same folder, since keeping all would grow the list for ever.
-`test_a_lone_file_whose_ids_are_lost_between_seals_is_refused` and the one after it are expected to fail.
+**Left.** A loss beside such files [looks like a rotation](../inputs-that-look-alike.md). A loss that `--skip` excused replaced the note of an earlier one in the same folder, since keeping all would grow the list for ever.
+Since 0.3.0 each series of names, which agree up to their first digit, keeps its first and last. So rotated checkpoints take two saves' lines, and hide no lost IDs. Only a loss between two excused ones of its own series is forgotten.
+`test_a_lone_file_whose_ids_are_lost_between_seals_is_refused` and one case of the next are expected to fail.
 
 **Test.** `SealTest.NewsElsewhereHidesNoLossFromATableThatWasNotWritten` and the three after it. In `test_saves.py`, `a_deltas_lost_deletes_beside_new_weights`, `a_queue_whose_sent_deltas_are_removed` and `test_a_new_partition_excuses_only_the_loss_of_a_whole_one`.

@@ -162,7 +162,9 @@ class Sealer {
     }
   }
 
-  // Only a publish knows whether it reads what lay beside them. For each folder, the last losses will do.
+  // Only a publish knows whether it reads what lay beside them. For each folder, the last loss of a folder in
+  // it will do. But a --skip may excuse one file and not another, so each series of names keeps its first
+  // and last.
   void NoteWhatHasGone(const SumsFile& earlier) {
     std::map<fs::path, int64_t> first_written;  // By folder, at any depth.
     for (const fs::path& path : watch_.files()) {
@@ -174,18 +176,27 @@ class Sealer {
       }
     }
     if (first_written.empty()) return;
-    std::map<fs::path, int64_t> last_loss;
+    using Losses = std::map<int64_t, std::vector<std::string>>;  // By save.
+    std::map<std::pair<fs::path, std::optional<std::string>>, Losses> series;
     const auto note = [&](const std::string& name, int64_t save) {
-      if (list_.files.contains(name) || CheckNotLost({}, top_ / name, {}).ok()) return;
-      fs::path folder = (top_ / name).parent_path();
+      const fs::path file = top_ / name;
+      if (list_.files.contains(name) || CheckNotLost({}, file, {}).ok()) return;
+      fs::path folder = file.parent_path();
       while (!first_written.contains(folder) && folder.has_relative_path()) folder = folder.parent_path();
       const auto first = first_written.find(folder);
-      if (first != first_written.end() && first->second < save &&
-          last_loss.try_emplace(folder, save).first->second <= save)
-        list_.gone[name] = save;
+      if (first == first_written.end() || first->second >= save) return;
+      const std::string own = file.filename();
+      const std::string stem = own.substr(0, own.find_first_of("0123456789"));
+      series[{folder, folder == file.parent_path() ? std::optional(stem) : std::nullopt}][save].push_back(
+          name);
     };
     for (const std::string& name : std::views::keys(earlier.files)) note(name, list_.save);
     for (const auto& [name, save] : earlier.gone) note(name, save);
+    for (const auto& [key, losses] : series) {
+      for (const auto& [save, names] : {*losses.rbegin(), key.second ? *losses.begin() : *losses.rbegin()}) {
+        for (const std::string& name : names) list_.gone[name] = save;
+      }
+    }
   }
 
   // It may be of this very save. One that has none of the files is about others.
