@@ -35,7 +35,8 @@ A writer's own later rebuild of a table stands for a base, as it did. Another's 
 - A key that is tried again after an abort keeps its first base, so any other delta to its table refuses it. A scheduler may have run the next step elsewhere, and the retry would undo that.
   Only a writer with a name of its own, which has published nothing since, passes the others' deltas.
   At first that held only after an abort. An outside check killed a publisher, sent the next step, and retried within the 15 s for which the draft stays open: the retry joined it, and undid that step. Another attempt that joins a draft of one part is now held to the same rule.
-  With several parts, each rank may call `begin` itself, so a rerun looks like a rank that is late. Holding those to the rule would refuse sound deltas beside any other writer. That is in the known issues.
+  With several parts, each rank may call `begin` itself, so a rerun looks like a rank that is late. Holding those to the rule would refuse sound deltas beside any other writer. So they are held to half of it: a draft whose writer has a name no longer passes other deltas, once that writer has published and anyone begins it again. A late rank would undo that step too.
+  Without a name, the same certificate's other job looks alike, which is in the known issues.
 
 Keys have since got [a home outside the catalog](a-days-keys.md), and the simulation has writers with names.
 

@@ -74,6 +74,9 @@ The last nearly went another way: to drop the rule that such rows keep their fir
 
 A rebuild with `--replay-since` cleared the table's time as any rebuild does, though its rows keep the deltas. A third look found that, and it now keeps the time.
 
+One rank's unsealed leftover passed in a draft whose other parts were new, since only whole tables had checksums. Times cannot show it: a slow rank's sound files are old too.
+So unsealed parts' checksums now share the 4,096 places of the tables', and a draft with such a part counts as a rerun of the delta that had it. Which tables that part touches is not known, so all of them count.
+
 ## What is left
 
 - The refusal comes at the commit, since only then are the rows' checksums known. A dry run misses it. The check is part of composing a version, so it will be repeated when a delta is laid on a later base.

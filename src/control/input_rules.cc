@@ -148,10 +148,16 @@ Status JoinDraft(const Term& term, const BeginDraft& request, DraftRecord& draft
   draft.retire_early &= request.retire_early;
   if (draft.min_copies != 3 && request.min_copies != 2) draft.min_copies = request.min_copies;
   draft.overtakes_deltas &= !request.diff;
-  // A rerun may follow the job's next step, as after an abort. Several parts' writers may each have to begin.
-  if (request.attempt != draft.attempt && draft.part_count == 1 && IsFreeDelta(term.catalog, draft)) {
-    draft.overtakes_deltas =
-        WriterOf(term.caller, request) == draft.writer && IsWritersLatest(term.catalog, draft);
+  // A rerun may follow the job's next step, as after an abort. Several parts' writers may each have to begin,
+  // so there only the job's own name shows that.
+  if (request.attempt != draft.attempt && IsFreeDelta(term.catalog, draft)) {
+    if (draft.part_count == 1) {
+      draft.overtakes_deltas =
+          WriterOf(term.caller, request) == draft.writer && IsWritersLatest(term.catalog, draft);
+    } else if (draft.is_writer_named) {
+      draft.overtakes_deltas =
+          !MayHavePublishedAfter(term.catalog.Model(draft.model), draft.writer, draft.began_at);
+    }
   }
   draft.terms.allow_numbering &= request.allow_numbering;
   draft.terms.declared_rows.merge(TermsOf(request).declared_rows);

@@ -97,8 +97,37 @@ const SentTables* TablesOf(const UsedKey& used) {
 bool HasTable(const UsedKey& used, const TableInput& table) {
   const SentTables* tables = TablesOf(used);
   return table.checksum != 0 &&
-         (tables == nullptr ? used.input == table.checksum
-                            : std::ranges::binary_search(tables->checksums, table.checksum));
+         (used.input == table.checksum ||
+          (tables != nullptr && std::ranges::binary_search(tables->checksums, table.checksum)));
+}
+
+// With no seal, nothing else shows that a rank wrote its part anew.
+std::vector<const Part*> UnsealedParts(const DraftRecord& draft) {
+  std::vector<const Part*> parts;
+  for (const Part& part : std::views::values(draft.parts)) {
+    if (draft.part_count > 1 && part.input.value_or(0) != 0 && part.saved_ns != 0 &&
+        part.saved_ns != part.made_ns)
+      parts.push_back(&part);
+  }
+  return parts;
+}
+
+// The delta that last had the very files of some of the draft's parts, or null. Of several, the oldest.
+const UsedKey* FindLeftover(const Catalog& catalog, const DraftRecord& draft) {
+  const std::vector<const Part*> parts = UnsealedParts(draft);
+  if (parts.empty()) return nullptr;
+  const int64_t first_ns = std::ranges::min(parts, {}, &Part::saved_ns)->saved_ns;
+  const SentDeltas sent = SavedSince(catalog, draft.model, first_ns);
+  if (FindWhole(sent, draft) != nullptr) return nullptr;
+  const UsedKey* oldest = nullptr;
+  for (const Part* part : parts) {
+    const auto found = std::ranges::find_if(sent, [&](const UsedKey* used) {
+      return used->delta && used->delta->saved_ns >= part->saved_ns &&
+             HasTable(*used, {.checksum = part->input.value_or(0)});
+    });
+    if (found != sent.end() && (oldest == nullptr || *found < oldest)) oldest = *found;
+  }
+  return oldest;
 }
 
 // For each of the draft's tables, the newest delta that it repeats, or null.
@@ -227,12 +256,14 @@ Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, cons
   const SentDeltas repeats = FindRepeats(recent, draft);
   const bool may_be_part = MayBePartOfOne(recent, draft, last_ns);
   const int64_t forgotten_ns = ForgottenNs(catalog, draft);
+  const UsedKey* leftover = FindLeftover(catalog, draft);
 
   for (size_t i = 0; i < draft.tables.size(); ++i) {
     const std::string& name = draft.tables[i].entry.name;
-    const UsedKey* sent = repeats[i];
+    const bool has_leftover = repeats[i] == nullptr && leftover != nullptr;
+    const UsedKey* sent = has_leftover ? leftover : repeats[i];
     const std::optional<uint32_t> position = current.manifest.FindTable(name);
-    const int64_t saved_ns = SavedNsOf(draft, i);
+    const int64_t saved_ns = has_leftover ? sent->delta.value_or(SentDelta()).saved_ns : SavedNsOf(draft, i);
     const bool is_new = sent == nullptr && !may_be_part && saved_ns > forgotten_ns;
     if (!position || !IsDelta(draft, draft.tables[i]) || is_new) continue;
     const TableRecord& served = current.tables[*position];
@@ -249,7 +280,9 @@ Status CheckIsNoRerun(const Catalog& catalog, const VersionRecord& current, cons
       continue;
     return Error(
         Code::kConflict,
-        sent != nullptr ? Cat("this delta's files already made version ", sent->number)
+        sent != nullptr ? Cat(has_leftover ? "a part's files are left over from version "
+                                           : "this delta's files already made version ",
+                              sent->number)
                         : "this delta's files may have been published many versions ago",
         ", and table ", name, is_rebuilt ? " has been rebuilt from a later save" : " has taken a later delta",
         ", which they would undo. Nothing was published. Only if you mean to bring their rows back, give ",
@@ -289,10 +322,12 @@ std::optional<SentDelta> DeltaToRemember(const DraftRecord& draft, int64_t unix_
   SentDelta delta{LatestOfParts(draft, &Part::saved_ns), unix_s};
   const auto is_delta = [&](const DraftTable& table) { return IsDelta(draft, table); };
   if (delta.saved_ns == 0 || std::ranges::none_of(draft.tables, is_delta)) return std::nullopt;
-  if (draft.tables.size() == 1) return delta;
+  const std::vector<const Part*> parts = UnsealedParts(draft);
+  if (draft.tables.size() == 1 && parts.empty()) return delta;
   SentTables& tables = delta.tables.emplace(
       SentTables{.count = static_cast<uint32_t>(draft.tables.size()), .first_saved_ns = FirstSavedNs(draft)});
   for (const TableInput& input : draft.terms.sent) tables.checksums.push_back(input.checksum);
+  for (const Part* part : parts) tables.checksums.push_back(part->input.value_or(0));
   std::ranges::sort(tables.checksums);
   return delta;
 }

@@ -108,12 +108,23 @@ TEST_F(Writers, ACallThatIsOnlyRepeatedIsNoRetry) {
   EXPECT_TRUE(Publish(request).ok());
 }
 
-// It looks like a rank that is slow to begin.
-TEST_F(Writers, KnownGapNorDoesARerunOfSeveralPartsPassItsJobsNextStep) {
-  BeginDraft request = Delta("ann");
+TEST_F(Writers, ARerunOfSeveralPartsPassesOthersDeltasButNotItsJobsNextStep) {
+  for (const auto& [next, code] : {std::pair("bob", Code::kOk), {"ann", Code::kConflict}}) {
+    BeginDraft request = Delta("ann");
+    request.parts = 2;
+    ASSERT_TRUE(Call<DraftStatus>(kBeginDraft, request).ok());
+    ASSERT_TRUE(Publish(Delta(next)).ok());
+    request.attempt = Uid::New();
+    EXPECT_EQ(Publish(request).status().code(), code) << next;
+  }
+}
+
+// It looks like a rank that is slow to begin, beside another job.
+TEST_F(Writers, KnownGapNorDoesOneThatHasNoName) {
+  BeginDraft request = Delta("?host");
   request.parts = 2;
   ASSERT_TRUE(Call<DraftStatus>(kBeginDraft, request).ok());
-  ASSERT_TRUE(Publish(Delta("ann")).ok());
+  ASSERT_TRUE(Publish(Delta("?host")).ok());
   request.attempt = Uid::New();
   const bool passes = Publish(request).ok();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes), "passes");

@@ -120,10 +120,10 @@ def test_an_unsealed_leftover_delta_that_was_sent_undoes_no_later_change(
     must_hold(served == rows[1], "an old row replaced a newer one")
 
 
-FORGOTTEN = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="the catalog remembers only a few")
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="only a few are remembered")
 
 
-@pytest.mark.parametrize("part", [0, pytest.param(1, marks=FORGOTTEN)])
+@pytest.mark.parametrize("part", [0, 1])
 def test_an_unsealed_leftover_part_of_a_draft_undoes_no_later_change(
     shared: Cluster, tmp_path: Path, part: int
 ) -> None:
@@ -291,18 +291,32 @@ def test_a_lone_file_whose_ids_are_lost_between_seals_is_refused(shared: Cluster
     must_hold(job.send(Send(("lone/vectors.npy",)), "--table", "lone"), "the row of the ID 7 for the ID 0")
 
 
-@pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="a seal keeps only a folder's last losses")
-def test_a_loss_that_is_skipped_hides_no_earlier_one(shared: Cluster, tmp_path: Path) -> None:
-    job = Job(shared, tmp_path)
+@pytest.mark.parametrize(
+    "losses",
+    [
+        ("ids.npy", "other.bin"),
+        ("a1.bin", "ids.npy", "a2.bin", "a3.bin"),
+        ("ids1.npy", "ids2.bin", "ids3.bin"),
+        pytest.param(("ids0.bin", "ids1.npy", "ids2.bin"), marks=FORGOTTEN),
+    ],
+)
+def test_a_loss_that_is_skipped_hides_no_earlier_one(
+    shared: Cluster, tmp_path: Path, losses: tuple[str, ...]
+) -> None:
+    job, folder = Job(shared, tmp_path), tmp_path / "tables/twice"
     job.write("tables/twice", 1, 7)
-    (tmp_path / "tables/twice/other.bin").write_bytes(b"x")
-    job.date("tables/twice/other.bin")
+    for name in losses:
+        if name.endswith(".npy"):
+            (folder / "ids.npy").rename(folder / name)
+        else:
+            (folder / name).write_bytes(b"x")
+            job.date(f"tables/twice/{name}")
     job.seal()
-    for lost in "ids.npy", "other.bin":
-        (tmp_path / "tables/twice" / lost).unlink()
+    for lost in losses:
+        (folder / lost).unlink()
         job.write_dense()
         job.seal()
-    must_hold(job.send(Send(("tables",)), "--skip", "other.bin"), "the row of the ID 7 for the ID 0")
+    must_hold("ids" in job.send(Send(("tables",)), "--skip", "*.bin"), "the row of the ID 7 for the ID 0")
 
 
 @pytest.mark.xfail(strict=True, raises=StillBrokenError, reason="it equals the predecessor's leftover")
