@@ -45,7 +45,7 @@ Result<std::optional<ChainCheck::Effect>> ChainCheck::AddUp(const Chain& layers)
 // Only the last share reads the rows, for all.
 Status ChainCheck::AddChunk(const Chunk& chunk, uint32_t row_bytes) {
   Sum& sum = *sum_;
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(chunk));
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(chunk, sum.share.is_last()));
   const size_t first = std::exchange(sum.record, sum.record + ids.size());
   for (size_t i = 0; i < ids.size(); ++i) {
     if (i + IdSet::kLookAhead < ids.size()) sum.seen->Expect(ids[i + IdSet::kLookAhead]);

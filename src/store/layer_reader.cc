@@ -8,6 +8,7 @@ namespace {
 
 constexpr MemoryPart kMostCached{.most_bytes = size_t{32} << 20, .one_in = 64};
 constexpr size_t kMostReaders = 64;
+constexpr uint64_t kReadAheadBytes = uint64_t{1} << 20;
 // As work is counted.
 constexpr size_t kBytesPerId = 16;
 constexpr size_t kBytesPerIndexByte = 16;
@@ -19,6 +20,7 @@ void LayerReader::Close() {
   readers_.clear();
   files_.CloseAll();
   reader_ = nullptr;
+  part_ = nullptr;
   cached_bytes_ = 0;
 }
 
@@ -31,7 +33,7 @@ Result<const SegmentPart*> LayerReader::Open(const Layer& layer) {
   const SegmentRef& segment = layer.segment;
   if (cached_bytes_ > kMostCached.bytes()) {
     for (auto& [other, reader] : readers_) reader.file().DropCache();
-    cached_bytes_ = 0;
+    cached_bytes_ = preloaded_ = 0;
   }
   if (std::exchange(segment_, segment.number) != segment.number && reader_ != nullptr) reader_->ReleaseRows();
   if (!readers_.contains(segment)) {
@@ -46,8 +48,23 @@ Result<const SegmentPart*> LayerReader::Open(const Layer& layer) {
   if (part == reader_->index().parts.end() || part->second.chunks.empty()) {
     return NoteRead(Error(Code::kCorrupt, SegmentFileName(segment_), " lacks its part '", layer.part, "'"));
   }
-  row_bytes_ = part->second.row_bytes;
-  return &part->second;
+  part_ = &part->second;
+  is_short_ = segment.file_bytes <= kReadAheadBytes;
+  return part_;
+}
+
+// A part's chunks lie among those of other tables. Left to guess, the system would read most of the file for
+// each table, and for its IDs alone.
+void LayerReader::Preload(const Chunk& first, bool with_rows) {
+  size_t next = &first - part_->chunks.data();
+  if (next > 0 && next < preloaded_) return;
+  for (uint64_t ahead = 0; next < part_->chunks.size() && ahead < kReadAheadBytes; preloaded_ = ++next) {
+    const Chunk& chunk = part_->chunks[next];
+    const uint64_t bytes = chunk.bytes(with_rows || is_short_ ? part_->row_bytes : 0);
+    if (!is_short_) reader_->file().Preload(chunk.offset, bytes);
+    ahead += bytes + kDiskBlockBytes;
+    cached_bytes_ += bytes + (is_short_ ? 0 : kDiskBlockBytes);
+  }
 }
 
 Result<uint64_t> LayerReader::CountIds(const Chain& chain, size_t from_depth) {
@@ -59,17 +76,17 @@ Result<uint64_t> LayerReader::CountIds(const Chain& chain, size_t from_depth) {
   return ids;
 }
 
-Result<std::span<const uint64_t>> LayerReader::ReadIds(const Chunk& chunk) {
+Result<std::span<const uint64_t>> LayerReader::ReadIds(const Chunk& chunk, bool rows_follow) {
   ids_.resize(chunk.ids());
-  cached_bytes_ += chunk.bytes(row_bytes_);  // The system reads ahead.
+  Preload(chunk, rows_follow);
   work_ += chunk.ids() * kBytesPerId;
   SHEAF_TRY(NoteRead(reader_->ReadIds(chunk, ids_.data())));
   return std::span<const uint64_t>(ids_);
 }
 
 Result<const std::byte*> LayerReader::ReadRows(const Chunk& chunk) {
-  work_ += uint64_t{chunk.upserts} * row_bytes_;
-  Result<const std::byte*> rows = reader_->ReadRows(chunk, row_bytes_);
+  work_ += uint64_t{chunk.upserts} * part_->row_bytes;
+  Result<const std::byte*> rows = reader_->ReadRows(chunk, part_->row_bytes);
   SHEAF_TRY(NoteRead(rows.status()));
   return rows;
 }

@@ -25,7 +25,7 @@ class LayerReader {
   Result<uint64_t> CountIds(const Chain& chain, size_t from_depth = 0);
 
   // Of a chunk of that part. Each result is valid until the next of its kind.
-  Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk);
+  Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk, bool rows_follow);
   Result<const std::byte*> ReadRows(const Chunk& chunk);
 
   // An open file keeps its space.
@@ -39,6 +39,7 @@ class LayerReader {
 
  private:
   Status NoteRead(Status outcome);
+  void Preload(const Chunk& first, bool with_rows);
 
   FilePool files_;
   std::map<SegmentRef, SegmentReader> readers_;  // A segment may have layers of thousands of tables.
@@ -46,7 +47,9 @@ class LayerReader {
   uint64_t segment_ = 0;
   std::optional<uint64_t> damaged_segment_;
   uint64_t cached_bytes_ = 0;
-  uint32_t row_bytes_ = 0;  // Of the open part.
+  const SegmentPart* part_ = nullptr;  // The open one.
+  bool is_short_ = false;              // Its file.
+  size_t preloaded_ = 0;               // How many of its chunks.
   uint64_t work_ = 0;
   std::vector<uint64_t> ids_;
 };

@@ -237,7 +237,7 @@ Status Sweep::SurveyChunk() {
   }
   SHEAF_ASSIGN(const SegmentPart* const part, reader_.Open(walk.chain[depth]));
   if (at_.chunk == 0 && descends) surveys_.at(walk.chain[depth]).live.resize(part->ids());
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(part->chunks[at_.chunk]));
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(part->chunks[at_.chunk], /*rows_follow=*/false));
   descends ? FindLive(*part, depth, ids) : FindIdleDeletes(*part, depth, ids);
   const bool turns = delete_bytes_ * kParentPerDeleteByte > walk.chain.First(walk.first).bytes();
   if (!Advance(*part, turns ? down + walk.chain.size() : down)) return {};
@@ -344,7 +344,7 @@ Status Sweep::CopyChunk() {
   const uint32_t row_bytes = part->row_bytes;
   if (surveys_.at(layer).live_bytes == 0)
     return Advance(*part, run.layers.size()) ? Flush(number, row_bytes) : Status();
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(chunk));
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(chunk, /*rows_follow=*/true));
   SHEAF_ASSIGN(const std::byte* const rows, reader_.ReadRows(chunk));
   const std::vector<bool>& live = surveys_.at(layer).live;
   for (size_t i = 0; i < ids.size(); ++i) {
