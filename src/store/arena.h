@@ -17,6 +17,8 @@
 
 namespace sheaf {
 
+class Snapshot;
+
 inline constexpr size_t kMaxRowsPerTable = size_t{1} << 30;  // On one node.
 
 // Slots and pages that no version needs any more wait here for the next delta, so a steady stream of deltas
@@ -64,7 +66,9 @@ class Arena {
   bool IsClosed(SlotNumber slot) const { return closed_blocks_ > 0 && BlockOf(slot)->second.closed; }
 
   std::mutex& mutex() { return mutex_; }
-  std::vector<const TableView*>& versions() { return versions_; }
+  std::vector<const Snapshot*>& versions() { return versions_; }  // Oldest first.
+  // Never 0, and no flipped bit makes one like another.
+  uint64_t NewVersionName() { return Mix(++names_given_) | 1; }
   PageHeap& heap() const { return *heap_; }
   size_t stride() const { return SlotBytes(row_bytes_); }
 
@@ -85,7 +89,8 @@ class Arena {
   std::shared_ptr<PageHeap> heap_;
   uint32_t row_bytes_;
   std::mutex mutex_;
-  std::vector<const TableView*> versions_;
+  std::vector<const Snapshot*> versions_;
+  uint64_t names_given_ = 0;
 
   Blocks blocks_;
   size_t closed_blocks_ = 0;

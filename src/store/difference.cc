@@ -1,6 +1,7 @@
 #include "store/difference.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/cpu_pace.h"
@@ -19,30 +20,42 @@ Status Damaged() { return Error(Code::kCorrupt, "rows in memory are damaged"); }
 
 Bytes CopyIds(std::span<const uint64_t> ids) { return Bytes::Copy(std::as_bytes(ids)); }
 
-// Calls `visit` with each ID and row of `table`, less most of those whose slots it shares with `other`.
-// Returns false if it meets damage. It ends early once `*stop` is set.
+// Calls `visit` with the ID and row in each slot, and has `other` ready for a search. Returns false if it
+// meets damage.
+bool VisitSlots(const TableView& view, std::span<const SlotNumber> slots, const TableView& other,
+                const auto& visit) {
+  std::array<uint64_t, 128> ids{};
+  for (size_t count = 0; !slots.empty(); slots = slots.subspan(count)) {
+    PaceBackgroundWork();
+    count = std::min(slots.size(), ids.size());
+    for (const SlotNumber slot : slots.first(count)) PrefetchSlot(view.Slot(slot), view.row_bytes);
+    for (size_t i = 0; i < count; ++i) {
+      if (!IsSoundSlot(view.Slot(slots[i]), view.row_bytes)) return false;
+      ids[i] = IdIn(view.Slot(slots[i]));
+    }
+    for (size_t i = 0; i < count; ++i) {
+      other.LookAhead(std::span(ids).first(count), i);
+      visit(ids[i], RowIn(view.Slot(slots[i])));
+    }
+  }
+  return true;
+}
+
+// The same for all of `table`, less most of the slots that it shares with `other`. It ends early once `*stop`
+// is set.
 bool VisitUnsharedIds(const Snapshot& table, const Snapshot& other, const auto& visit,
                       const bool* stop = nullptr) {
   const TableView& view = table.view();
   std::vector<const TableView*> others;
   if (&other.arena() == &table.arena()) others.push_back(&other.view());
-  std::vector<uint64_t> ids;
   std::vector<SlotNumber> slots;
-  for (size_t position = 0; position < table.end(); slots.clear(), ids.clear()) {
+  for (size_t position = 0; position < table.end(); slots.clear()) {
     if (stop != nullptr && *stop) break;
     PaceBackgroundWork();
     if (!table.SharesPage(position, other.view()) && !IndexPage(view.directory[position]).IsSound())
       return false;
     position = table.ListSlots(position, others, slots);
-    for (const SlotNumber slot : slots) Prefetch(view.Slot(slot));
-    for (const SlotNumber slot : slots) {
-      if (!IsSoundSlot(view.Slot(slot), view.row_bytes)) return false;
-      ids.push_back(IdIn(view.Slot(slot)));
-    }
-    for (size_t i = 0; i < ids.size(); ++i) {
-      other.view().LookAhead(ids, i);
-      visit(ids[i], RowIn(view.Slot(slots[i])));
-    }
+    if (!VisitSlots(view, slots, other.view(), visit)) return false;
   }
   return true;
 }
@@ -131,10 +144,14 @@ Result<std::vector<uint64_t>> FewDifferingIds(const Snapshot& target, const Snap
   const auto deleted = [&](uint64_t id, const std::byte* old) {
     if (target.Find(id) == nullptr) compare(id, nullptr, old);
   };
-  if (!target.view().HasSoundDirectory() || !base.view().HasSoundDirectory() ||
-      !VisitUnsharedIds(target, base, written, &is_spent) ||
-      !VisitUnsharedIds(base, target, deleted, &is_spent))
-    return Damaged();
+  if (!target.view().HasSoundDirectory() || !base.view().HasSoundDirectory()) return Damaged();
+  const Snapshot::Edit* const edit = target.EditOf(base);
+  const bool is_sound = edit != nullptr && edit->filled.size() <= budget.ids
+                            ? VisitSlots(target.view(), edit->filled, base.view(), written) &&
+                                  VisitSlots(base.view(), edit->displaced, target.view(), deleted)
+                            : VisitUnsharedIds(target, base, written, &is_spent) &&
+                                  VisitUnsharedIds(base, target, deleted, &is_spent);
+  if (!is_sound) return Damaged();
   if (is_spent) return Error(Code::kTooLarge, "too many rows differ");
   if (reached != target.digest()) return Damaged();
   return ids;

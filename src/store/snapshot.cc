@@ -1,35 +1,80 @@
 #include "store/snapshot.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/cpu_pace.h"
+#include "base/hash.h"
 
 namespace sheaf {
 
+uint64_t Snapshot::Edit::Sum() const {
+  return Checksum(std::as_bytes(std::span(displaced)), Checksum(std::as_bytes(std::span(filled))));
+}
+
 Snapshot::~Snapshot() {
   const std::scoped_lock lock(arena_->mutex());
-  if (std::erase(arena_->versions(), &view_) > 0 && !arena_->versions().empty()) FreeWhatNoOtherHas();
+  if (std::erase(arena_->versions(), this) > 0 && !arena_->versions().empty()) FreeWhatNoOtherHas();
+}
+
+const Snapshot::Edit* Snapshot::EditOf(const Snapshot& base) const {
+  const bool is_known = arena_ == base.arena_ && edit_.base_name == base.name_;
+  return is_known && edit_.checksum == edit_.Sum() ? &edit_ : nullptr;
 }
 
 // Nothing counts the users of a page or a slot. The other versions are asked, in whatever way they are
 // related to this one. Whatever damage puts in doubt stays until the arena goes.
 void Snapshot::FreeWhatNoOtherHas() const {
-  const std::vector<const TableView*>& others = arena_->versions();
-  if (!view_.HasSoundDirectory() || !std::ranges::all_of(others, &TableView::HasSoundDirectory)) return;
+  // An heir has all of this version's slots but those that it displaced, and no edit of it gets those back.
+  const Edit* inherited = nullptr;
+  std::vector<uint64_t> line;  // The heir's name, and its descendants'.
+  std::vector<const TableView*> others;
+  std::vector<const TableView*> asked;
+  if (!view_.HasSoundDirectory()) return;
+  for (const Snapshot* other : arena_->versions()) {
+    if (!other->view_.HasSoundDirectory()) return;
+    others.push_back(&other->view_);
+    const bool descends = std::find(line.rbegin(), line.rend(), other->edit_.base_name) != line.rend();
+    const bool is_heir = inherited == nullptr && (inherited = other->EditOf(*this)) != nullptr;
+    if (descends || is_heir) line.push_back(other->name_);
+    if (!descends) asked.push_back(&other->view_);
+  }
+  if (inherited != nullptr) FreeUnlessNamed(inherited->displaced, asked);
+
   std::vector<SlotNumber> slots;
   for (size_t position = 0; position < end(); position += SpanOf(view_.directory[position])) {
     const PageRef page = view_.directory[position];
     const auto shares_it = [&](const TableView* other) { return SharesPage(position, *other); };
-    if (std::ranges::any_of(others, shares_it) || !IndexPage(page).IsSound()) continue;
+    if (std::ranges::any_of(others, shares_it)) continue;
+    if (inherited == nullptr) {
+      if (!IndexPage(page).IsSound()) continue;
+      PaceBackgroundWork();
+      slots.clear();
+      ListSlots(position, others, slots);
+      FreeUnlessNamed(slots, others);
+    }
+    arena_->GivePage(page.data());
+  }
+}
+
+// A lot at a time, so that the waits for memory overlap.
+void Snapshot::FreeUnlessNamed(std::span<const SlotNumber> slots,
+                               std::span<const TableView* const> others) const {
+  std::array<uint64_t, 64> keys{};
+  for (size_t count = 0; !slots.empty(); slots = slots.subspan(count)) {
     PaceBackgroundWork();
-    slots.clear();
-    ListSlots(position, others, slots);
-    for (const SlotNumber slot : slots) Prefetch(view_.Slot(slot));
-    for (const SlotNumber slot : slots) {
-      const uint64_t key = IndexKey(IdIn(view_.Slot(slot)), view_.seed);
+    count = std::min(slots.size(), keys.size());
+    for (const SlotNumber slot : slots.first(count)) Prefetch(view_.Slot(slot));
+    for (size_t i = 0; i < count; ++i) {
+      const uint64_t key = keys[i] = IndexKey(IdIn(view_.Slot(slots[i])), view_.seed);
+      Prefetch(view_.Page(key).Home(key));
+      for (const TableView* other : others) Prefetch(other->Page(key).Home(key));
+    }
+    for (size_t i = 0; i < count; ++i) {
       const auto search = [&](const TableView& view) {
-        return view.Search(
-            key, [&](Bucket::Entry entry) { return entry.bucket->Slot(entry.number, view.mask) == slot; });
+        return view.Search(keys[i], [&](Bucket::Entry entry) {
+          return entry.bucket->Slot(entry.number, view.mask) == slots[i];
+        });
       };
       const auto may_name_it = [&](const TableView* other) {
         const Bucket::Entry entry = search(*other);
@@ -37,9 +82,8 @@ void Snapshot::FreeWhatNoOtherHas() const {
       };
       // With a damaged ID, this version would not find it either.
       if (std::ranges::none_of(others, may_name_it) && search(view_).bucket != nullptr)
-        arena_->GiveSlot(slot);
+        arena_->GiveSlot(slots[i]);
     }
-    arena_->GivePage(page.data());
   }
 }
 

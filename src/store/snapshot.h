@@ -23,6 +23,16 @@ class Snapshot {
  public:
   using Handle = std::shared_ptr<const Snapshot>;
 
+  // What a small delta did to the version that it began from. It spares comparing all of their pages.
+  struct Edit {
+    uint64_t base_name = 0;             // 0 if the edit is not known.
+    std::vector<SlotNumber> displaced;  // All that the base names, and this version does not.
+    std::vector<SlotNumber> filled;     // And the other way round.
+    uint64_t checksum = 0;
+
+    uint64_t Sum() const;
+  };
+
   Snapshot(const Snapshot&) = delete;
   Snapshot& operator=(const Snapshot&) = delete;
   ~Snapshot();
@@ -37,6 +47,9 @@ class Snapshot {
   bool SharesPage(size_t position, const TableView& other) const {
     return other.Page(FirstKeyAt(position)) == view_.directory[position];
   }
+
+  // Null unless this version is a known edit of `base`, and the record of that is sound.
+  const Edit* EditOf(const Snapshot& base) const;
 
   // About the most memory that a delta of this many records needs beside its rows, mostly for copies of
   // pages.
@@ -57,11 +70,14 @@ class Snapshot {
   size_t SpanOf(PageRef page) const { return end() >> page.depth(); }
   uint64_t FirstKeyAt(size_t position) const { return uint64_t{position} << view_.shift << 32; }
   void FreeWhatNoOtherHas() const;
+  void FreeUnlessNamed(std::span<const SlotNumber> slots, std::span<const TableView* const> others) const;
 
   std::shared_ptr<Arena> arena_;
   PageHeap::Block directory_;  // With the extents.
   TableView view_;
   Digest digest_;
+  uint64_t name_ = 0;  // Among the arena's versions.
+  Edit edit_;
   mutable ScanOrders scan_orders_;
 };
 

@@ -12,6 +12,9 @@
 namespace sheaf {
 namespace {
 
+// Comparing pages costs little beside a larger edit, whose record would take much memory.
+constexpr uint64_t kRowsPerRecordedSlot = 4;
+
 Status CheckRowCount(size_t rows) {
   if (rows <= kMaxRowsPerTable) return {};
   return Error(Code::kTooLarge, "a node holds at most ", kMaxRowsPerTable, " rows of one table");
@@ -78,7 +81,9 @@ Status IndexShare(const TableView& shared_view, KeyShare share, SlotNumber first
 }  // namespace
 
 SnapshotEditor::SnapshotEditor(std::shared_ptr<Arena> arena)
-    : snapshot_(new Snapshot(std::move(arena))), lock_(snapshot_->arena().mutex()) {}
+    : snapshot_(new Snapshot(std::move(arena))), lock_(snapshot_->arena().mutex()) {
+  snapshot_->name_ = arena().NewVersionName();
+}
 
 Result<SnapshotEditor> SnapshotEditor::Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base,
                                              size_t puts, const Snapshot* host) {
@@ -108,17 +113,18 @@ Status SnapshotEditor::MakeIndex(uint32_t row_bytes, size_t expected_rows) {
                       .row_bytes = row_bytes,
                       .mask = TagMask::For(arena().extents().size())};
   if (const Status status = SetDirectory(pages); !status.ok()) return give_up(status);
-  arena().versions().push_back(&view());
+  arena().versions().push_back(snapshot_.get());
   return {};
 }
 
 Status SnapshotEditor::Fork(const Snapshot& base) {
   if (!base.view_.HasSoundDirectory()) return Damaged();
   base_ = &base;
+  edit_.emplace();
   snapshot_->view_ = base.view_;
   digest() = base.digest_;
   SHEAF_TRY(SetDirectory({base.view_.directory, base.end()}));
-  arena().versions().push_back(&view());
+  arena().versions().push_back(snapshot_.get());
   return arena().extents().size() > view().mask.extents() ? ShortenTags() : Status();
 }
 
@@ -190,9 +196,11 @@ Status SnapshotEditor::Put(uint64_t id, const std::byte* row) {
   if (old.bucket == nullptr) SHEAF_TRY(MakeRoom(key));
   const SlotNumber number = arena().TakeSlot();
   FillSlot(arena().Slot(number), id, {row, view().row_bytes});
+  Record(&Snapshot::Edit::filled, number);
   if (old.bucket == nullptr) {
     IndexPage(view().Page(key)).Insert(key, view().mask, number);
   } else {
+    Record(&Snapshot::Edit::displaced, old.bucket->Slot(old.number, view().mask));
     digest().Remove(id, RowIn(view().Slot(old)), view().row_bytes);
     old.bucket->Set(old.number, view().mask.TagOf(key), number);
   }
@@ -207,11 +215,20 @@ Status SnapshotEditor::Erase(uint64_t id) {
   const Bucket::Entry own = view().Locate(id, key);
   if (own.bucket == nullptr) return Damaged();
   digest().Remove(id, RowIn(view().Slot(own)), view().row_bytes);
+  Record(&Snapshot::Edit::displaced, own.bucket->Slot(own.number, view().mask));
   IndexPage(view().Page(key)).Erase(own);
   return {};
 }
 
+void SnapshotEditor::Record(std::vector<SlotNumber> Snapshot::Edit::* list, SlotNumber slot) {
+  if (!edit_) return;
+  (*edit_.*list).push_back(slot);
+  if ((edit_->filled.size() + edit_->displaced.size()) * kRowsPerRecordedSlot > base_->digest().rows)
+    edit_.reset();
+}
+
 Status SnapshotEditor::LeaveClosedBlocks(const Moved& moved) {
+  edit_.reset();  // It takes slots that other versions have.
   std::vector<SlotNumber> slots;
   for (size_t position = 0; position < base_->end(); slots.clear()) {
     PaceBackgroundWork();
@@ -252,6 +269,9 @@ Status SnapshotEditor::MoveRow(SlotNumber from, const Moved& moved) {
 
 Snapshot::Handle SnapshotEditor::Finish() && {
   arena().ReleaseSparePages();  // Pages change their sizes, so what this delta left may never fit.
+  if (edit_) {
+    snapshot_->edit_ = {base_->name_, edit_->displaced, edit_->filled, edit_->Sum()};  // With no spare capacity.
+  }
   lock_.unlock();
   return std::move(snapshot_);
 }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -52,6 +53,7 @@ class SnapshotEditor {
   Status ShortenTags();
   Status MoveRow(SlotNumber from, const Moved& moved);
 
+  void Record(std::vector<SlotNumber> Snapshot::Edit::* list, SlotNumber slot);
   Status SetDirectory(std::span<const PageRef> pages);
   void Point(uint64_t key, IndexPage page);
   Status OwnPage(uint64_t key);
@@ -61,6 +63,7 @@ class SnapshotEditor {
   Arena& arena() const { return snapshot_->arena(); }
 
   const Snapshot* base_ = nullptr;
+  std::optional<Snapshot::Edit> edit_;  // While it is worth recording.
   std::unique_ptr<Snapshot> snapshot_;
   std::unique_lock<std::mutex> lock_;  // Released before an unfinished snapshot is destroyed.
 };

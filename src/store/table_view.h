@@ -299,10 +299,14 @@ struct alignas(kCacheLineBytes / 2) TableView {
 
   // For a loop over `ids` that has come to `position`, and looks each up.
   [[gnu::always_inline]] void LookAhead(std::span<const uint64_t> ids, size_t position) const {
-    if (position + 2 * kLookAhead >= ids.size()) return;
-    const uint64_t far = IndexKey(ids[position + 2 * kLookAhead], seed);
-    Prefetch(Page(far).Home(far));
-    PrefetchSlots(IndexKey(ids[position + kLookAhead], seed));
+    // A small delta has so few IDs of a table that the first turn must ask for those before too.
+    const auto from = [&](size_t ahead) { return position > 0 ? position + ahead : 0; };
+    for (size_t i = from(2 * kLookAhead); i <= position + 2 * kLookAhead && i < ids.size(); ++i) {
+      const uint64_t far = IndexKey(ids[i], seed);
+      Prefetch(Page(far).Home(far));
+    }
+    for (size_t i = from(kLookAhead); i <= position + kLookAhead && i < ids.size(); ++i)
+      PrefetchSlots(IndexKey(ids[i], seed));
   }
 
   const PageRef* directory = nullptr;  // Its size is a power of two. A page may fill neighbouring entries.
