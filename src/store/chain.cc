@@ -50,7 +50,7 @@ std::vector<Layer> Chain::From(size_t depth) const {
 }
 
 size_t CommonLayers(const Chain& a, const Chain& b) {
-  if (a.empty() || b.empty() || a.front() != b.front()) return 0;
+  if (a.empty() || b.empty() || (&a.front() != &b.front() && a.front() != b.front())) return 0;
   size_t common = std::min(a.size(), b.size());
   const Chain::Link* left = a.LinkAt(common).get();
   const Chain::Link* right = b.LinkAt(common).get();
@@ -62,14 +62,16 @@ size_t CommonLayers(const Chain& a, const Chain& b) {
 
 std::strong_ordering Chain::operator<=>(const Chain& other) const {
   if (empty() || other.empty()) return size() <=> other.size();
-  if (const auto order = front() <=> other.front(); std::is_neq(order)) return order;
+  if (&front() != &other.front()) {
+    if (const auto order = front() <=> other.front(); std::is_neq(order)) return order;
+  }
   const size_t common = CommonLayers(*this, other);
   return common == std::min(size(), other.size()) ? size() <=> other.size()
                                                   : (*this)[common] <=> other[common];
 }
 
 bool Chain::operator==(const Chain& other) const {
-  return last_ == other.last_ || (size() == other.size() && CommonLayers(*this, other) == size());
+  return last_ == other.last_ || (size() == other.size() && bytes() == other.bytes() && back() == other.back() && CommonLayers(*this, other) == size());
 }
 
 Chain ChainPool::Share(const Chain& chain) {

@@ -45,6 +45,8 @@ class Chain {
   bool empty() const { return last_ == nullptr; }
   uint64_t bytes() const { return last_ == nullptr ? 0 : last_->bytes; }
   const Layer& front() const { return *last_->first; }
+  // Its address is the same in all the chains that share it.
+  const Layer& back() const { return last_->layer; }
   const Layer& operator[](size_t depth) const { return LinkAt(depth + 1)->layer; }
 
   // These two split it, at a depth of up to size().

@@ -1,5 +1,8 @@
 #include "store/compaction.h"
 
+#include <ranges>
+#include <vector>
+
 #include "base/status.h"
 
 namespace sheaf {
@@ -29,14 +32,35 @@ void Compaction::AddLayer(size_t part, Chain& chain) const {
 }
 
 Chain Compaction::Translate(const Chain& chain) const {
-  for (Chain start = chain; !start.empty(); start = start.First(start.size() - 1)) {
-    const auto found = translations_.find(start);
-    if (found == translations_.end()) continue;
-    Chain translated = found->second;
-    for (Layer& layer : chain.From(start.size())) translated.push_back(std::move(layer));
-    return translated;
+  Translated known;
+  return Translate(chain, known);
+}
+
+Chain Compaction::Translate(const Chain& chain, Translated& known) const {
+  std::vector<Chain> unknown;  // Its starts, longest first.
+  Chain translated;
+  Chain start = chain;
+  for (; !start.empty(); start = start.First(start.size() - 1)) {
+    if (const auto found = known.find(&start.back()); found != known.end()) {
+      translated = found->second;
+      break;
+    }
+    if (const auto found = translations_.find(start); found != translations_.end()) {
+      translated = known[&start.back()] = found->second;
+      break;
+    }
+    unknown.push_back(start);
   }
-  return chain;
+  const bool is_unchanged = translated == start;
+  for (const Chain& longer : unknown | std::views::reverse) {
+    if (is_unchanged) {
+      translated = longer;
+    } else {
+      translated.push_back(longer.back());
+    }
+    known[&longer.back()] = translated;
+  }
+  return translated;
 }
 
 }  // namespace sheaf

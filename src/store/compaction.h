@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 
 #include "store/copy_list.h"
 
@@ -25,6 +26,9 @@ class Compaction {
 
   // Once complete: a chain with the same content as `chain`, using the new segment where it can.
   Chain Translate(const Chain& chain) const;
+  // The same for many chains, of which it visits each shared layer once. They must outlive `known`.
+  using Translated = std::unordered_map<const Layer*, Chain>;
+  Chain Translate(const Chain& chain, Translated& known) const;
   bool changes_any_chain() const { return !translations_.empty(); }
 
   uint64_t segment_number() const { return segment_number_; }

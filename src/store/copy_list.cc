@@ -7,8 +7,14 @@ namespace sheaf {
 
 RecordHandle Freeze(CopyRecord record) {
   record.segments.clear();
-  for (const Chain& chain : record.chains)
-    chain.ForEach([&](const Layer& layer) { record.segments.insert(layer.segment); });
+  std::vector<const SegmentRef*> last;  // By a layer's age. Tables mostly change together.
+  for (const Chain& chain : record.chains) {
+    last.resize(std::max(last.size(), chain.size()));
+    chain.ForEach([&, age = last.begin()](const Layer& layer) mutable {
+      if (*age == nullptr || **age != layer.segment) *age = &*record.segments.insert(layer.segment).first;
+      ++age;
+    });
+  }
   return std::make_shared<const CopyRecord>(std::move(record));
 }
 

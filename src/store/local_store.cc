@@ -70,8 +70,7 @@ void LocalStore::Publish() {
   for (const auto& [key, held] : copies_) handles.push_back(held.copy);
   directory_.Publish(handles);
   if (scrubber_) scrubber_->LetGo(copies_);
-  sweep_is_stale_ = true;
-  upkeep_due_ = true;
+  sweep_is_stale_ = upkeep_due_ = review_due_ = true;
 }
 
 // Frees the memory and the files that nothing refers to.
@@ -121,7 +120,7 @@ void LocalStore::CountMemory() {
   }
   heap_->set_reserved_bytes(reserved_bytes - staged_bytes);
   const uint64_t heap_bytes = heap_->used_bytes();
-  upkeep_due_ |= reserved_bytes < reserved_bytes_ || heap_bytes < heap_bytes_;
+  if (reserved_bytes < reserved_bytes_ || heap_bytes < heap_bytes_) upkeep_due_ = review_due_ = true;
   heap_bytes_ = heap_bytes;
   memory_bytes_ = heap_bytes - staged_bytes;
   reserved_bytes_ = reserved_bytes;

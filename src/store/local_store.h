@@ -120,7 +120,7 @@ class LocalStore final : public ShardStore {
                                        SegmentShelf& shelf, const LayerWriter& fill);
   Status EnsureDurable(const CopyKey& key);
 
-  Result<bool> MaintainStep();
+  Result<bool> MaintainStep(bool repacks);
   Result<bool> RestoreStep();
   Result<bool> SweepStep();
   void OweSweep(uint64_t written_bytes, size_t chunks);
@@ -171,6 +171,7 @@ class LocalStore final : public ShardStore {
   std::map<uint64_t, uint64_t> unlisted_bytes_;  // Of each segment that a lost list may name.
   bool list_stale_ = false;                      // The durable list may differ from `copies_`.
   bool upkeep_due_ = true;  // Something has changed since Maintain last found nothing to do.
+  bool review_due_ = true;  // The copies or the free memory have, since its last step.
   bool memory_suspect_ = false;
   Damage unreported_;
   uint64_t heap_bytes_ = 0;  // In use when memory was last counted.

@@ -16,18 +16,21 @@ constexpr uint64_t kMostOwedBytes = uint64_t{256} << 20;
 
 Result<bool> LocalStore::Maintain() {
   directory_.Reclaim();
-  if (heap_->used_bytes() < heap_bytes_) upkeep_due_ = true;  // A reader has let go of a version.
+  // A reader has let go of a version.
+  if (heap_->used_bytes() < heap_bytes_) upkeep_due_ = review_due_ = true;
   if (!upkeep_due_ && !list_stale_) return false;
-  Result<bool> worked = MaintainStep();
+  // Looking over all tables of all copies may cost more than a step of a sweep.
+  const bool reviews = std::exchange(review_due_, false) || !sweep_;
+  Result<bool> worked = MaintainStep(reviews);
   Tidy();
   upkeep_due_ = !worked.ok() || *worked;
-  sweep_overdue_ = upkeep_due_ && Sweep::IsOverdue(copies_);
+  if (reviews || !sweep_) sweep_overdue_ = upkeep_due_ && Sweep::IsOverdue(copies_);
   purging_ = upkeep_due_ && sweep_goal_.purge_through > 0;
   return worked;
 }
 
-Result<bool> LocalStore::MaintainStep() {
-  if (const Result<bool> moved = RepackOneTable(*heap_, copies_); !moved.ok()) {
+Result<bool> LocalStore::MaintainStep(bool repacks) {
+  if (const Result<bool> moved = repacks ? RepackOneTable(*heap_, copies_) : false; !moved.ok()) {
     SuspectMemory();
   } else if (*moved) {
     Publish();
@@ -106,9 +109,10 @@ Status LocalStore::CommitCompaction(const Compaction& compaction) {
   SHEAF_TRY(env_.SyncFolder());
   CopyList list = CurrentList();
   ChainPool chains;
+  Compaction::Translated known;  // Of chains that `copies_` and `aside_` keep meanwhile.
   for (RecordHandle& record : list.copies) {
     CopyRecord translated = *record;
-    for (Chain& chain : translated.chains) chain = chains.Share(compaction.Translate(chain));
+    for (Chain& chain : translated.chains) chain = chains.Share(compaction.Translate(chain, known));
     if (translated.chains != record->chains) record = Freeze(std::move(translated));
   }
   doubtful_segments_.insert(compaction.segment_number());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <unordered_map>
 #include <vector>
 
 #include "base/status.h"
@@ -20,10 +21,10 @@ using Replacements = std::map<const Snapshot*, Snapshot::Handle>;
 // In an order that does not depend on addresses, so that a simulation replays.
 std::vector<Family> FindFamilies(const HeldCopies& copies) {
   std::vector<Family> families;
-  std::map<const Arena*, size_t> positions;
+  std::unordered_map<const Arena*, size_t> positions;
   for (const HeldCopy* held : NewestFirst(copies)) {
     for (const Snapshot::Handle& snapshot : held->copy->snapshots()) {
-      const auto [position, is_new] = positions.emplace(&snapshot->arena(), families.size());
+      const auto [position, is_new] = positions.try_emplace(&snapshot->arena(), families.size());
       Family& family = is_new ? families.emplace_back() : families[position->second];
       if (std::ranges::find(family, snapshot.get()) == family.end()) family.push_back(snapshot.get());
     }

@@ -82,7 +82,7 @@ Status IndexShare(const TableView& shared_view, KeyShare share, SlotNumber first
 
 SnapshotEditor::SnapshotEditor(std::shared_ptr<Arena> arena)
     : snapshot_(new Snapshot(std::move(arena))), lock_(snapshot_->arena().mutex()) {
-  snapshot_->name_ = arena().NewVersionName();
+  snapshot_->name_ = snapshot_->arena().NewVersionName();
 }
 
 Result<SnapshotEditor> SnapshotEditor::Start(PageHeap& heap, uint32_t row_bytes, const Snapshot* base,

@@ -35,9 +35,11 @@ bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef
                    uint64_t live_per_dead_byte = kLivePerDeadByte) {
   uint64_t live = 0;
   std::map<Arena*, uint64_t> arenas;  // With the bytes of a record.
+  const Arena* last = nullptr;
   for (const TableState& state : states) {
     const uint64_t record_bytes = sizeof(uint64_t) + state.content->row_bytes();
-    arenas[&state.content->arena()] = record_bytes;
+    if (Arena* const arena = &state.content->arena(); std::exchange(last, arena) != arena)
+      arenas[arena] = record_bytes;
     live += std::min(state.own_bytes(), state.content->digest().rows * record_bytes);
   }
   uint64_t in_memory = 0;
@@ -60,12 +62,19 @@ size_t LayersToMerge(std::span<const Layer> layers) {
   return kLeastMergedLayers;
 }
 
+// A chain with more mergeable layers than this is merged.
+size_t MostLayers(std::span<const size_t> mergeable) {
+  const auto is_long = [](size_t count) { return count > kLeastMergedLayers; };
+  const size_t long_chains = std::max<size_t>(std::ranges::count_if(mergeable, is_long), 1);
+  return std::clamp(kMostLayersOfAll / long_chains, kLeastMergedLayers, kMostLayers);
+}
+
 // Of the layers that each state adds, as many of the last as may be merged. One that other chains have too
-// stays apart.
+// stays apart. The counts may be too high if no chain is to be merged even so.
 std::vector<size_t> CountMergeable(std::span<const TableState> states) {
   std::vector<size_t> counts;
   for (const TableState& state : states) counts.push_back(state.chain.size() - state.parent_layers);
-  if (std::ranges::all_of(counts, [](size_t count) { return count <= kLeastMergedLayers; })) return counts;
+  if (counts.empty() || std::ranges::max(counts) <= MostLayers(counts)) return counts;
   const auto by_value = [](const Layer* a, const Layer* b) { return *a < *b; };
   std::map<const Layer*, size_t, decltype(by_value)> users;
   for (const TableState& state : states) {
@@ -79,13 +88,6 @@ std::vector<size_t> CountMergeable(std::span<const TableState> states) {
     counts[i] = own;
   }
   return counts;
-}
-
-// A chain with more such layers than this is merged.
-size_t MostLayers(std::span<const size_t> mergeable) {
-  const auto is_long = [](size_t count) { return count > kLeastMergedLayers; };
-  const size_t long_chains = std::max<size_t>(std::ranges::count_if(mergeable, is_long), 1);
-  return std::clamp(kMostLayersOfAll / long_chains, kLeastMergedLayers, kMostLayers);
 }
 
 }  // namespace
