@@ -1,5 +1,6 @@
 #include "shard/node_agent.h"
 
+#include "base/hash.h"
 #include "model/read_messages.h"
 #include "protocol/leader_notice.h"
 #include "shard/catch_up.h"
@@ -24,6 +25,10 @@ std::vector<CopyKey> CurrentCopies(const Catalog& catalog, std::string_view node
   }
   return keys;
 }
+
+// All nodes get the same deltas. If they swept at the same share of dead rows, they would all read and write
+// their whole disks at once, and hold up a publish and every lookup together (journal/lighter-versions.md).
+double DeadShareOf(std::string_view node) { return 0.15 * (1 + Random(Checksum(node)).Fraction()); }
 
 const DraftOutcome* LastDisagreement(const Catalog& catalog) {
   const DraftOutcome* last = nullptr;
@@ -306,7 +311,8 @@ void NodeAgent::Load() {
                              .index_seed = context_.options.index_seed,
                              .make_room = [&source = source_] { source.Release(kNever); },
                              .is_upgraded = [&level = stored_level_] { return level >= kListOfEditsLevel; },
-                             .threads = context_.options.loading_threads};
+                             .threads = context_.options.loading_threads,
+                             .dead_share = DeadShareOf(context_.name())};
   context_.host.Compute(
       Lane::kStore,
       [&env = env_, options, first = CurrentCopies(catalogs_.known(), context_.name())] {

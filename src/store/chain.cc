@@ -71,7 +71,8 @@ std::strong_ordering Chain::operator<=>(const Chain& other) const {
 }
 
 bool Chain::operator==(const Chain& other) const {
-  return last_ == other.last_ || (size() == other.size() && bytes() == other.bytes() && back() == other.back() && CommonLayers(*this, other) == size());
+  return last_ == other.last_ || (size() == other.size() && bytes() == other.bytes() &&
+                                  back() == other.back() && CommonLayers(*this, other) == size());
 }
 
 Chain ChainPool::Share(const Chain& chain) {

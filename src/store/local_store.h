@@ -159,7 +159,7 @@ class LocalStore final : public ShardStore {
   std::map<DraftKey, ReservedDraft> drafts_;
   std::optional<Restoration> restoration_;  // At most one of these two runs.
   std::optional<Sweep> sweep_;
-  SweepGoal sweep_goal_;
+  SweepGoal sweep_goal_{.dead_share = options_.dead_share};
   bool sweep_is_stale_ = false;    // The goal or the copies have changed since it was planned.
   uint64_t sweep_owed_bytes_ = 0;  // Of work that its next step does besides its own.
   std::optional<Scrubber> scrubber_;

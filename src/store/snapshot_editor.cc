@@ -270,7 +270,8 @@ Status SnapshotEditor::MoveRow(SlotNumber from, const Moved& moved) {
 Snapshot::Handle SnapshotEditor::Finish() && {
   arena().ReleaseSparePages();  // Pages change their sizes, so what this delta left may never fit.
   if (edit_) {
-    snapshot_->edit_ = {base_->name_, edit_->displaced, edit_->filled, edit_->Sum()};  // With no spare capacity.
+    snapshot_->edit_ = {base_->name_, edit_->displaced, edit_->filled,
+                        edit_->Sum()};  // With no spare capacity.
   }
   lock_.unlock();
   return std::move(snapshot_);

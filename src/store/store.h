@@ -35,6 +35,7 @@ struct StoreOptions {
   std::function<bool()> is_upgraded = [] { return true; };
   Duration scan_patience = 30s;  // Scrub frees the sorted IDs of a scan that has asked for nothing this long.
   size_t threads = 1;            // The most that one call may use for loading or indexing many rows.
+  double dead_share = 0.25;      // Of the live bytes, at which a sweep begins. Well under a third.
 };
 
 struct StoreUsage {

@@ -10,9 +10,7 @@
 namespace sheaf {
 namespace {
 
-// A sweep starts when the dead bytes are a quarter of the live ones, and aims at half of that.
-constexpr uint64_t kLivePerDeadByte = 4;
-constexpr uint64_t kLivePerOverdueByte = 3;
+constexpr double kOverdueDeadShare = 1.0 / 3;  // Of the live bytes.
 constexpr uint64_t kLeastDeadBytes = uint64_t{64} << 10;
 // Tiny deltas waste few bytes, but each is a file.
 constexpr size_t kMostLayers = 32;
@@ -29,10 +27,14 @@ constexpr uint64_t kLeastIndexBytesPerLayer = 57;
 // bytes.
 constexpr uint64_t kParentPerDeleteByte = 256;
 
+uint64_t ShareOf(uint64_t bytes, double share) {
+  return static_cast<uint64_t>(static_cast<double>(bytes) * share);
+}
+
 // The chains count twice the rows that versions have in common, and the arenas count those of versions that
 // readers still hold. So each errs towards waiting.
 bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef>& segments,
-                   uint64_t live_per_dead_byte = kLivePerDeadByte) {
+                   double dead_share) {
   uint64_t live = 0;
   std::map<Arena*, uint64_t> arenas;  // With the bytes of a record.
   const Arena* last = nullptr;
@@ -50,7 +52,7 @@ bool SeemsWasteful(std::span<const TableState> states, const std::set<SegmentRef
   live = std::min(live, in_memory);
   uint64_t all = 0;
   for (const SegmentRef& segment : segments) all += segment.record_bytes();
-  return all >= live + std::max(live / live_per_dead_byte, kLeastDeadBytes);
+  return all >= live + std::max(ShareOf(live, dead_share), kLeastDeadBytes);
 }
 
 // How many of the last layers to merge. A layer is merged only with later ones that are together as large, or
@@ -111,7 +113,8 @@ Sweep::Plan Sweep::MakePlan(const HeldCopies& copies, const SweepGoal& goal) {
 
   plan.merges_all = false;
   const std::set<SegmentRef> segments = SegmentsOf(copies);
-  if (segments.empty() || (segments.begin()->number > goal.purge_through && !SeemsWasteful(states, segments)))
+  if (segments.empty() ||
+      (segments.begin()->number > goal.purge_through && !SeemsWasteful(states, segments, goal.dead_share)))
     return plan;
   for (const TableState& state : states)
     plan.walks.push_back({state.chain, state.parent_layers, state.content->digest()});
@@ -125,7 +128,7 @@ bool Sweep::IsOverdue(const HeldCopies& copies) {
   for (const TableState& state : states) own_layers.push_back(state.chain.size() - state.parent_layers);
   const auto is_too_long = [most = MostLayers(own_layers) * 3 / 2](size_t count) { return count > most; };
   return std::ranges::any_of(own_layers, is_too_long) ||
-         SeemsWasteful(states, SegmentsOf(copies), kLivePerOverdueByte);
+         SeemsWasteful(states, SegmentsOf(copies), kOverdueDeadShare);
 }
 
 uint64_t Sweep::MemoryFor(const std::set<SegmentRef>& segments) {
@@ -239,7 +242,8 @@ Status Sweep::SurveyChunk() {
   }
   SHEAF_ASSIGN(const SegmentPart* const part, reader_.Open(walk.chain[depth]));
   if (at_.chunk == 0 && descends) surveys_.at(walk.chain[depth]).live.resize(part->ids());
-  SHEAF_ASSIGN(const std::span<const uint64_t> ids, reader_.ReadIds(part->chunks[at_.chunk], /*rows_follow=*/false));
+  SHEAF_ASSIGN(const std::span<const uint64_t> ids,
+               reader_.ReadIds(part->chunks[at_.chunk], /*rows_follow=*/false));
   descends ? FindLive(*part, depth, ids) : FindIdleDeletes(*part, depth, ids);
   const bool turns = delete_bytes_ * kParentPerDeleteByte > walk.chain.First(walk.first).bytes();
   if (!Advance(*part, turns ? down + walk.chain.size() : down)) return {};
@@ -304,8 +308,8 @@ std::set<SegmentRef> Sweep::ChooseSegments() const {
   for (const auto& [share, segment] : by_live_share) {
     const uint64_t live = live_bytes[segment];
     const uint64_t dead = segment.record_bytes() - live;
-    const bool wanted =
-        segment.number <= plan_.goal.purge_through || dead_left > all_live / kLivePerDeadByte / 2;
+    const bool wanted = segment.number <= plan_.goal.purge_through ||
+                        dead_left > ShareOf(all_live, plan_.goal.dead_share / 2);
     // Until the sweep ends, the disk holds what is live, what is dead, and the copies. So only one segment by
     // itself, or beside far smaller ones, may take it beyond 1.75 times what is live.
     const bool fits = copied + live <= plan_.goal.most_bytes &&

@@ -18,6 +18,7 @@ namespace sheaf {
 struct SweepGoal {
   uint64_t purge_through = 0;  // Segments up to this number may keep no dead record.
   uint64_t most_bytes = std::numeric_limits<uint64_t>::max();  // That the disk has room for.
+  double dead_share = 0.25;  // As in StoreOptions. A sweep aims at half of it.
 };
 
 // A record is dead if every chain with its layer has a newer record of the ID, and a delete also if no older
