@@ -1,5 +1,7 @@
 #include "store/layer_reader.h"
 
+#include <algorithm>
+
 #include "base/memory_ledger.h"
 #include "base/status.h"
 
@@ -9,6 +11,7 @@ namespace {
 constexpr MemoryPart kMostCached{.most_bytes = size_t{32} << 20, .one_in = 64};
 constexpr size_t kMostReaders = 64;
 constexpr uint64_t kReadAheadBytes = uint64_t{1} << 20;
+constexpr uint64_t kLeastReadOnceBytes = uint64_t{32} << 10;
 // As work is counted.
 constexpr size_t kBytesPerId = 16;
 constexpr size_t kBytesPerIndexByte = 16;
@@ -53,6 +56,23 @@ Result<const SegmentPart*> LayerReader::Open(const Layer& layer) {
   return part_;
 }
 
+// Filling the page cache and emptying it again would be most of a sweep's work.
+bool LayerReader::IsReadOnce(const Chunk& chunk) const {
+  return !is_short_ && chunk.bytes(part_->row_bytes) >= kLeastReadOnceBytes;
+}
+
+Status LayerReader::ReadOnce(const Chunk& chunk) {
+  const size_t bytes = chunk.bytes(part_->row_bytes);
+  room_.resize(std::max(room_.size(), (bytes / kDiskBlockBytes) + 3));
+  SHEAF_ASSIGN(const std::byte* const start,
+               reader_->file().ReadOnce(chunk.offset, bytes, reinterpret_cast<std::byte*>(room_.data())));
+  SHEAF_TRY(reader_->Verify(chunk, part_->row_bytes, start));
+  const std::span ids = std::as_writable_bytes(std::span(ids_));
+  std::ranges::copy_n(start, std::ssize(ids), ids.begin());
+  rows_ = start + ids.size();
+  return {};
+}
+
 // A part's chunks lie among those of other tables. Left to guess, the system would read most of the file for
 // each table, and for its IDs alone.
 void LayerReader::Preload(const Chunk& first, bool with_rows) {
@@ -61,6 +81,7 @@ void LayerReader::Preload(const Chunk& first, bool with_rows) {
   for (uint64_t ahead = 0; next < part_->chunks.size() && ahead < kReadAheadBytes; preloaded_ = ++next) {
     const Chunk& chunk = part_->chunks[next];
     const uint64_t bytes = chunk.bytes(with_rows || is_short_ ? part_->row_bytes : 0);
+    if (with_rows && IsReadOnce(chunk)) break;
     if (!is_short_) reader_->file().Preload(chunk.offset, bytes);
     ahead += bytes + kDiskBlockBytes;
     cached_bytes_ += bytes + (is_short_ ? 0 : kDiskBlockBytes);
@@ -78,14 +99,17 @@ Result<uint64_t> LayerReader::CountIds(const Chain& chain, size_t from_depth) {
 
 Result<std::span<const uint64_t>> LayerReader::ReadIds(const Chunk& chunk, bool rows_follow) {
   ids_.resize(chunk.ids());
-  Preload(chunk, rows_follow);
   work_ += chunk.ids() * kBytesPerId;
-  SHEAF_TRY(NoteRead(reader_->ReadIds(chunk, ids_.data())));
+  rows_ = nullptr;
+  Preload(chunk, rows_follow);
+  SHEAF_TRY(
+      NoteRead(rows_follow && IsReadOnce(chunk) ? ReadOnce(chunk) : reader_->ReadIds(chunk, ids_.data())));
   return std::span<const uint64_t>(ids_);
 }
 
 Result<const std::byte*> LayerReader::ReadRows(const Chunk& chunk) {
   work_ += uint64_t{chunk.upserts} * part_->row_bytes;
+  if (rows_ != nullptr) return rows_;
   Result<const std::byte*> rows = reader_->ReadRows(chunk, part_->row_bytes);
   SHEAF_TRY(NoteRead(rows.status()));
   return rows;

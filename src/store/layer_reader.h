@@ -1,6 +1,7 @@
 // The reads of a job that goes over many layers in small steps.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -24,7 +25,7 @@ class LayerReader {
   Result<const SegmentPart*> Open(const Layer& layer);
   Result<uint64_t> CountIds(const Chain& chain, size_t from_depth = 0);
 
-  // Of a chunk of that part. Each result is valid until the next of its kind.
+  // Of a chunk of that part. Its IDs come first, and both results are valid until the next chunk's.
   Result<std::span<const uint64_t>> ReadIds(const Chunk& chunk, bool rows_follow);
   Result<const std::byte*> ReadRows(const Chunk& chunk);
 
@@ -38,6 +39,12 @@ class LayerReader {
   std::optional<uint64_t> damaged_segment() const { return damaged_segment_; }
 
  private:
+  struct alignas(kDiskBlockBytes) DiskBlock {
+    std::array<std::byte, kDiskBlockBytes> bytes;
+  };
+
+  bool IsReadOnce(const Chunk& chunk) const;
+  Status ReadOnce(const Chunk& chunk);
   Status NoteRead(Status outcome);
   void Preload(const Chunk& first, bool with_rows);
 
@@ -52,6 +59,8 @@ class LayerReader {
   size_t preloaded_ = 0;               // How many of its chunks.
   uint64_t work_ = 0;
   std::vector<uint64_t> ids_;
+  std::vector<DiskBlock> room_;
+  const std::byte* rows_ = nullptr;  // In there, if they came with the IDs.
 };
 
 }  // namespace sheaf

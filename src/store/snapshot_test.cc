@@ -150,6 +150,32 @@ TEST(Snapshot, VersionsThatBranchGrowAndShrinkAgreeWithPlainMapsEvenWhenMemoryRu
   }
 }
 
+TEST(Snapshot, ExactlyTheSlotsThatNoVersionNamesAreFreeInWhateverOrderSmallDeltasRetire) {
+  constexpr uint32_t kIdRange = 600;
+  Random random(1);
+  const auto heap = std::make_shared<PageHeap>(0, 1);
+  std::vector<Version> versions = {Edit(*heap, 4, {}, RandomChanges(random, kIdRange, kIdRange, 0))};
+  int known_edits = 0;
+  for (int step = 0; step < 400 && !HasFailure(); ++step) {
+    const Version& base = random.Below(4) == 0 ? versions[random.Below(versions.size())] : versions.back();
+    const_cast<Digest&>(base.snapshot->digest()).rows = base.values.size();  // NOLINT: Edit keeps none
+    Version next = Edit(*heap, 4, base, RandomChanges(random, random.Below(60), kIdRange, 20));
+    const Snapshot::Edit* edit = next.snapshot->EditOf(*base.snapshot);
+    known_edits += edit != nullptr ? 1 : 0;
+    if (edit != nullptr && !edit->displaced.empty() && step % 7 == 0)
+      const_cast<SlotNumber&>(edit->displaced[0]) ^= 1U << (step % 32);  // NOLINT: a flipped bit
+    versions.push_back(std::move(next));
+    if (versions.size() > 6) versions.erase(versions.begin() + (step % 2 == 0 ? 0 : random.Below(7)));
+    std::set<const std::byte*> named;
+    for (const Version& version : versions) {
+      for (const auto& [id, value] : version.values) named.insert(version.snapshot->Find(id));
+    }
+    ASSERT_EQ(versions[0].snapshot->arena().UsedSlots(), named.size()) << step;
+    ExpectGather(versions, kIdRange, BestGatherLoop());
+  }
+  EXPECT_GT(known_edits, 200);
+}
+
 TEST(Snapshot, IdsThatComeAndGoForEverTakeNoMoreMemory) {
   constexpr uint64_t kRows = 1100;
   constexpr uint64_t kTurnover = 100;
