@@ -1,13 +1,30 @@
 #include "base/codec.h"
 
-#include <algorithm>
+#include <cstring>
+#include <utility>
 
 namespace sheaf::codec {
+namespace {
+
+// Most fields are numbers, for which a call of memmove takes several times as long as the copy.
+[[gnu::always_inline]] inline void CopyField(const void* from, size_t size, void* to) {
+  if (size == sizeof(uint64_t)) {
+    std::memcpy(to, from, sizeof(uint64_t));
+  } else if (size == sizeof(uint32_t)) {
+    std::memcpy(to, from, sizeof(uint32_t));
+  } else if (size == 1) {
+    std::memcpy(to, from, 1);
+  } else if (size > 0) {
+    std::memcpy(to, from, size);
+  }
+}
+
+}  // namespace
 
 void Writer::Append(const void* data, size_t size) {
   const size_t start = out_.size();
   out_.Resize(start + size);
-  std::copy_n(static_cast<const std::byte*>(data), size, out_.data() + start);
+  CopyField(data, size, out_.data() + start);
 }
 
 ByteSpan Parser::Take(size_t size) {
@@ -31,6 +48,9 @@ bool Parser::Spend(size_t memory) {
   return !failed_;
 }
 
-void Parser::Read(void* to, size_t size) { std::ranges::copy(Take(size), static_cast<std::byte*>(to)); }
+void Parser::Read(void* to, size_t size) {
+  const ByteSpan bytes = Take(size);
+  CopyField(bytes.data(), bytes.size(), to);
+}
 
 }  // namespace sheaf::codec
