@@ -10,7 +10,7 @@
 namespace sheaf {
 namespace {
 
-constexpr size_t kPrefetchDistance = 64;
+constexpr size_t kPrefetchDistance = 16;
 constexpr size_t kSpareBuckets = 512;
 
 }  // namespace

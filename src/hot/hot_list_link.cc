@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kCallTimeout = 1s;
 constexpr size_t kFailuresUntilCutOff = 3;
 constexpr Duration kLeastAskInterval = 50ms;
-constexpr Duration kRestPerListedId = 250us;  // so the steady list costs a reader 56 kB a second at most
+constexpr Duration kRestPerListedId = 250us;  // so the steady list costs a reader about 56 kB a second
 constexpr Duration kWaitAfterFailure = 100ms;
 constexpr Duration kLongestWait = 30s;
 
@@ -82,7 +82,9 @@ void HotListLink::OnLists(HotLists lists) {
     known_.steady_stamp = lists.steady->stamp;
     // A list that is still growing is worth fetching sooner.
     const Duration rest = kRestPerListedId * lists.steady->ids.size() / (lists.steady->settled ? 1 : 4);
-    steady_due_ = Now() + rest - WatchHotLists::kLongestHold;
+    // Readers that started together would otherwise all rebuild their caches together, for ever.
+    steady_due_ = Now() + std::chrono::duration_cast<Duration>(rest * (0.5 + random_.Fraction())) -
+                  WatchHotLists::kLongestHold;
   }
   if (lists.surges || lists.steady) on_lists_(std::move(lists));
 }
