@@ -119,6 +119,7 @@ void AddRunCommand(Command& parent) {
       .Option("--overload-factor", &flags.overload_factor, "By this much")
       .Option("--trainers", &flags.trainers, "With a stream, as online has: how many write it")
       .Option("--delta-rows", &flags.delta_rows, "With a stream: about how many rows each delta has")
+      .Option("--min-copies", &flags.min_copies, "With a stream: as for `sheaf publish`")
       .Option("--seed", &flags.seed, "For the arrival times; default: random")
       .Option("--start-at", &flags.start_unix_s, "Begin the measured run at this Unix time")
       .Option("--sheaf", &flags.program, "The sheaf program; default: the one beside this one")

@@ -345,10 +345,10 @@ Status RunBenchmark(RunOptions options) {
   SHEAF_ASSIGN(const std::vector<double> rates, ChosenRates(options));
   SHEAF_TRY(Validate(options));
   SHEAF_ASSIGN(Workload workload, OpenWorkload(options.workload, options.system));
-  if (options.trainers || options.delta_rows) {
+  if (options.trainers || options.delta_rows || options.min_copies) {
     const StreamSpec usual = workload.spec().stream.value_or(StreamSpec());
-    SHEAF_TRY(workload.SetStream(
-        {options.trainers.value_or(usual.writers), usual.every_ms, options.delta_rows.value_or(usual.rows)}));
+    SHEAF_TRY(workload.SetStream({options.trainers.value_or(usual.writers), usual.every_ms,
+                                  options.delta_rows.value_or(usual.rows), options.min_copies.value_or(0)}));
   }
   if (workload.spec().stream.value_or(StreamSpec()).writers > 1 && options.system.follow && !options.calm)
     return Error(Code::kInvalidArgument, "--follow cannot know the order of several trainers' deltas");

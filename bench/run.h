@@ -36,7 +36,7 @@ struct RunOptions {
   bool breakdown = false;
   bool overload = false;
   double overload_factor = 2;
-  std::optional<uint32_t> trainers, delta_rows;
+  std::optional<uint32_t> trainers, delta_rows, min_copies;
   std::optional<uint64_t> seed;
   std::optional<double> start_unix_s;
 };

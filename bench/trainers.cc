@@ -18,6 +18,7 @@ namespace {
 Status Publish(Publisher& publisher, const WorkloadSpec& spec, const StreamRows& stream, Time start,
                StreamedDelta& delta) {
   DraftSpec draft{.options = {.allow_shrink = true}};
+  draft.options.min_copies = spec.stream->min_copies;
   std::vector<StreamRows::Changes> tables;
   for (size_t table = 0; table < spec.tables.size(); ++table) {
     StreamRows::Changes changes = stream.ChangesOf(delta.number, table);

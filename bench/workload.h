@@ -61,8 +61,9 @@ struct Bursts {
 struct StreamSpec {
   uint32_t writers = 1;
   double every_ms = 1000;
-  uint32_t rows = 0;  // About this many in each delta.
-  SHEAF_FIELDS(writers, every_ms, rows)
+  uint32_t rows = 0;        // About this many in each delta.
+  uint32_t min_copies = 0;  // As in PublishOptions.
+  SHEAF_FIELDS(writers, every_ms, rows, min_copies)
 };
 
 // What a standard workload is made from.
