@@ -272,6 +272,22 @@ TEST(Footprint, DeletesThatHideNothingLeaveTheDiskAlsoBehindAPinnedVersion) {
   }
 }
 
+TEST(Footprint, ASweepBeginsAtTheNodesOwnShareOfDeadRows) {
+  for (const auto& [dead_share, deltas] : {std::pair(0.17, 4), {0.22, 5}, {0.28, 6}}) {
+    Node node({.dead_share = dead_share});
+    ASSERT_OK(node.Publish(1, 0, {{"t", Fill(kReplace, 1, kRows, kRowBytes)}}));
+    uint64_t number = 1;
+    for (; node.env.Open("segment-1").ok() && number < 10; ++number) {
+      ASSERT_OK(node.Publish(number + 1, number,
+                             {{"t", Fill(kPatch, number + 1, kRows / 20, kRowBytes, number, 20)}}));
+      node.Drop(number);
+      ASSERT_OK(node.Settle());
+    }
+    EXPECT_EQ(number - 1, deltas) << dead_share;
+    EXPECT_TRUE(node.ServesAll());
+  }
+}
+
 TEST(Footprint, ASweepEndsThoughASmallTableIsPublishedAtEachOfItsSteps) {
   constexpr size_t kLongRows = 1500;
   constexpr uint32_t kLongRowBytes = 8000;
