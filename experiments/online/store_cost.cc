@@ -77,7 +77,8 @@ int main(int, char** words) {
     }
     spec.writers = {{"w", PackedTallies(tallies)}};
     on_all("1 upload", [&](ShardStore& store) {
-      SHEAF_CHECK(store.BeginDraft(spec.key, 0, expected).ok() && store.Append(spec.key, "w", 0, batches).ok());
+      SHEAF_CHECK(store.BeginDraft(spec.key, 0, expected).ok() &&
+                  store.Append(spec.key, "w", 0, batches).ok());
     });
     on_all("2 seal", [&](ShardStore& store) {
       SHEAF_CHECK(store.Seal(spec).ok());
