@@ -291,7 +291,7 @@ void Router::Dispatch(NamedLookup named) {
   const bool is_informed = engine_.currency().Vouches(lease_, now) ||
                            engine_.currency().IsConfirmedSince(named.lookup.arrived, now);
   const std::shared_ptr<const View> view = directory.view();
-  if (view && !view->models.contains(named.model) && !lease_.is_stale()) {
+  if (view && !view->cluster.empty() && !view->models.contains(named.model) && !lease_.is_stale()) {
     if (is_informed) return named.done(*FailedAnswer(NoSuchModel(named.model)));
     if (now < std::min(named.lookup.deadline, named.lookup.arrived + kLongestWaitForModel)) {
       directory.Refresh();

@@ -486,8 +486,10 @@ Status Directory::Consider(const std::string& address, View view) {
     if (first_views_.empty()) AwaitFirstViews();
     const auto& [source, name] = greeted_[address];
     first_views_.Add(address, source, std::move(view), name, !MayBeStale(last_health_));
-  } else if (!view_ || view != *view_) {
-    Adopt(std::move(view));
+  } else {
+    // Its leader may have found etcd empty, while the disks that have the cluster are away.
+    if (view.cluster.empty() && !in_router_) last_health_ = Health::kCutOff;
+    if (!view_ || view != *view_) Adopt(std::move(view));
   }
   return {};
 }

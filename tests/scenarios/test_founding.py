@@ -3,8 +3,12 @@
 import json
 import re
 
-from tests.checker.service import eventually, finish
-from tests.scenarios.support import Cluster, assert_refused, new_rows, replicas
+import grpc
+import pytest
+
+from tests.checker.service import PATIENCE_S, eventually, finish
+from tests.interfaces.grpc_caller import load_messages
+from tests.scenarios.support import DEADLINE, EVERY_WAY, Cluster, assert_refused, new_rows, replicas
 
 
 def set_seeds(cluster: Cluster, name: str, addresses: list[str]) -> None:
@@ -240,3 +244,32 @@ def test_a_leader_that_finds_etcd_empty_lets_no_router_vouch_for_an_old_version(
     assert eventually(lambda: any(cluster.metric(name, "sheaf_controller_leader") for name in controllers))
     assert eventually(lambda: cluster.lookup({"t": [1]}, "--routed").code == "ok")
     assert not eventually(is_unmarked, 5)
+
+
+def test_servers_that_have_lost_everything_do_not_say_that_a_model_does_not_exist(unstarted: Cluster) -> None:
+    cluster, (wiped, *away) = unstarted, replicas(0)
+    cluster.model = "ctr"
+    cluster.up("--shards", 1, "--routers", 1, "--insecure")
+    version = cluster.publish({"t": (rows := new_rows([1]))})
+    cluster.kill(*cluster.processes())
+    for name in (wiped, *cluster.names("etcd")):
+        cluster.wipe(name)
+    cluster.start(*cluster.control_plane(), wiped, *cluster.names("router"))
+
+    assert eventually(lambda: wiped in cluster.ask("status").out)
+    assert eventually(lambda: "there is no model" in cluster.lookup({"t": [1]}, "--direct", *DEADLINE).err)
+    for way in EVERY_WAY:
+        assert cluster.lookup({"t": [1]}, *way, *DEADLINE).code == "unavailable"
+    assert cluster.ask("export", "--model", "ctr", cluster.path.parent / "export").code == "unavailable"
+    request = load_messages(cluster.path.parent).LookupRequest(
+        tables=[{"table": "t", "ids": [1]}], model="ctr", min_version=0
+    )
+    address = cluster.processes()["router-0"]["grpc_address"]
+    with (
+        grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel,
+        pytest.raises(grpc.RpcError) as failure,
+    ):
+        channel.unary_unary("/sheaf.v1.Sheaf/Lookup")(request.SerializeToString(), PATIENCE_S)
+    assert failure.value.code() == grpc.StatusCode.UNAVAILABLE
+    cluster.start(*away)
+    cluster.assert_serves(version, {"t": rows})

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/random.h"
+#include "batch/denial.h"
 #include "model/shard_call.h"
 #include "net/keyring.h"
 #include "net/resolver.h"
@@ -296,7 +297,7 @@ std::string SomeCoveredModel(const Security& security) {
 
 Result<const VersionView*> ChooseVersion(const View& view, std::optional<uint64_t> number) {
   if (const VersionView* version = number ? view.Find(*number) : view.Newest()) return version;
-  if (!view.has_model()) return NoSuchModel(view.model);
+  if (!view.has_model()) return Denial(NoSuchModel(view.model), /*in_doubt=*/view.cluster.empty());
   if (number && std::ranges::count(view.others, *number) > 0) return OfAnotherModel(*number, view.model);
   return number ? Error(Code::kVersionUnavailable, "version ", *number, " is retired or not published")
                 : Error(Code::kVersionUnavailable, "nothing is published yet");
