@@ -46,6 +46,7 @@ A cause is the narrowest of a server, a shard, the routers and a zone that has h
 
 ## Wrong guesses
 
+- On busy cores, a delayed node had 48% of the time and its shard 52%, so the shard was named. A group that is four fifths one server now gives way to it.
 - Routers have no names in a reader, only addresses. The first unit test showed that no router's account would have been found.
 - One ranker with a slow network looked like a slow zone, since it calls only its own zone's nodes. So a machine that has most of the waits and under a tenth of the lookups is now named itself.
   I first counted a machine's lookups only in the reports that had waits. With 2,500 healthy clients on one machine, that named it.

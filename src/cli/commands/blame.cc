@@ -113,11 +113,25 @@ std::vector<Blame::Cause> Candidates(const Blame& blame, const ModelLatency& lat
   return candidates;
 }
 
+bool IsIn(const Blame::Party& party, const Blame::Cause& group, const View& view) {
+  if (group.kind == "routers") return party.kind == "router";
+  if (group.kind == "zone") return party.zone == group.name;
+  if (group.kind != "shard") return false;
+  return std::ranges::any_of(view.Newest()->holders[ParseNumber<size_t>(group.name).value_or(0)],
+                             [&](uint32_t holder) { return view.nodes[holder].name == party.name; });
+}
+
 Blame::Cause CauseOf(const Blame& blame, const ModelLatency& latency, const View& view) {
   const std::vector<Blame::Cause> candidates = Candidates(blame, latency, view);
   const double most = std::ranges::max(candidates, {}, &Blame::Cause::share).share;
   for (const Blame::Cause& candidate : candidates) {
-    if (candidate.share >= std::max(kMostOfAll, kMostOfAGroup * most)) return candidate;
+    if (candidate.share < std::max(kMostOfAll, kMostOfAGroup * most)) continue;
+    // A server with just under half of the time leaves the rest of its group nothing to answer for.
+    for (const Blame::Party& party : blame.parties) {
+      if (party.share >= kMostOfAGroup * candidate.share && IsIn(party, candidate, view))
+        return {party.kind, party.name, party.share};
+    }
+    return candidate;
   }
   return {"spread", "", 1};
 }

@@ -44,6 +44,19 @@ TEST(Blame, TheNarrowestCauseIsNamed) {
       "spread ");
 }
 
+TEST(Blame, AGroupIsNotNamedForOneServerWithJustUnderHalfOfTheTime) {
+  const auto beside_others = [](const std::string& first, const std::string& second) {
+    return CauseOf(
+        {.waits = {Waited(first, kQueued, 46), Waited(second, kQueued, 6), Waited("", kStarting, 48)}});
+  };
+  EXPECT_EQ(beside_others("b1", "a1"), "node b1");
+  EXPECT_EQ(beside_others("b1", "b2"), "node b1");
+  EXPECT_EQ(beside_others("r0", "r1"), "router r0");
+  EXPECT_EQ(
+      CauseOf({.waits = {Waited("b1", kQueued, 26), Waited("b2", kQueued, 26), Waited("", kStarting, 48)}}),
+      "zone b");
+}
+
 TEST(Blame, OneRankerOfManyThatWaitsForAWholeZoneIsNamedItself) {
   ModelLatency latency{
       .counts = {{1000}},
