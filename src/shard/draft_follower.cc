@@ -15,6 +15,7 @@ constexpr Duration kLongestWait = 250ms;
 constexpr Duration kListTimeout = 1s;
 constexpr Duration kRowsTimeout = 3s;
 constexpr Duration kStall = 3s;
+constexpr Duration kTrial = 500ms;
 
 }  // namespace
 
@@ -50,6 +51,32 @@ void DraftFollower::OnSealing() {
   if (std::exchange(is_sealing_, true)) return;
   advanced_at_ = context_.host.Now();
   wait_ = {};
+  TryAnotherSourceAfter(kTrial);
+}
+
+// The publish now waits for its slowest follower, whose source or path may be at fault. So it tries the next
+// source, and stays with one that is twice as fast. Trials that gain nothing grow rarer.
+void DraftFollower::TryAnotherSourceAfter(Duration wait) {
+  fetched_bytes_ = 0;
+  context_.host.After(wait, [this, self = shared_from_this(), wait] {
+    if (stopped_) return;
+    const double before = static_cast<double>(std::exchange(fetched_bytes_, 0)) / Seconds(wait);
+    if (!LeaveSource()) return TryAnotherSourceAfter(wait);
+    context_.host.After(kTrial, [this, self, wait, before, turn = turn_] {
+      if (stopped_) return;
+      const bool is_faster = static_cast<double>(fetched_bytes_) / Seconds(kTrial) > 2 * before;
+      if (!is_faster && turn == turn_) LeaveSource();
+      TryAnotherSourceAfter(is_faster ? kTrial : 2 * wait);
+    });
+  });
+}
+
+// Only if it owes rows. Those are still written when they come.
+bool DraftFollower::LeaveSource() {
+  if (std::exchange(in_flight_, 0) == 0) return false;
+  has_failed_ = true;
+  EndRound();
+  return true;
 }
 
 void DraftFollower::ReviewAdvance(const DraftRecord* draft) {
@@ -102,28 +129,30 @@ void DraftFollower::AskForMore() {
     ++in_flight_;
     context_.host.CallMessage<ReplayedRows>(
         source_.address, kReplayUpload, ReplayUpload{{key_.version, source_.shard}, upload, sequence},
-        kRowsTimeout, std::bind_front(&DraftFollower::OnRows, shared_from_this(), upload, listed, sequence));
+        kRowsTimeout,
+        std::bind_front(&DraftFollower::OnRows, shared_from_this(), round_, upload, listed, sequence));
   }
   if (in_flight_ == 0) EndRound();
 }
 
-void DraftFollower::OnRows(const Uid& upload, const UploadProgress& listed, uint64_t sequence,
+void DraftFollower::OnRows(uint64_t round, const Uid& upload, const UploadProgress& listed, uint64_t sequence,
                            Result<ReplayedRows> rows) {
-  if (stopped_) return;
-  if (!rows.ok()) return OnDone(/*is_ok=*/false);
+  if (stopped_ || (round != round_ && intake_.has_finished(upload))) return;
+  if (!rows.ok()) return OnDone(round, /*is_ok=*/false);
   if (rows->tally) {
     // Any earlier, the source has a gap.
     const bool is_end = listed.finished && sequence == listed.messages;
     if (is_end)
       std::tie(uploads_[upload].end, uploads_[upload].tally) = std::pair(sequence, *std::move(rows->tally));
-    return OnDone(is_end);
+    return OnDone(round, is_end);
   }
   uint64_t bytes = 0;
   for (const RecordBatch& batch : rows->batches) bytes += SizeOf(batch);
   ShardMetrics::Get().followed_bytes.Add(bytes);
+  if (round == round_) fetched_bytes_ += bytes;
   intake_.write(
       {key_.version, key_.shard, upload, sequence, std::move(rows->batches), listed.part, listed.opened},
-      [this, self = shared_from_this(), upload, sequence](const Result<Bytes>& written) {
+      [this, self = shared_from_this(), round, upload, sequence](const Result<Bytes>& written) {
         if (stopped_) return;
         if (written.ok()) {
           uploads_[upload].written.Add(sequence);
@@ -131,12 +160,12 @@ void DraftFollower::OnRows(const Uid& upload, const UploadProgress& listed, uint
           advanced_at_ = context_.host.Now();
         }
         // The intake may have refused within the call.
-        context_.host.After(0ms, std::bind_front(&DraftFollower::OnDone, self, written.ok()));
+        context_.host.After(0ms, std::bind_front(&DraftFollower::OnDone, self, round, written.ok()));
       });
 }
 
-void DraftFollower::OnDone(bool is_ok) {
-  if (stopped_) return;
+void DraftFollower::OnDone(uint64_t round, bool is_ok) {
+  if (stopped_ || round != round_) return;
   --in_flight_;
   has_failed_ |= !is_ok;
   ReviewAdvance(catalogs_.known().FindDraft(key_.version));
@@ -144,6 +173,7 @@ void DraftFollower::OnDone(bool is_ok) {
 }
 
 void DraftFollower::EndRound() {
+  ++round_;
   wanted_.clear();
   next_.reset();
   std::erase_if(uploads_, [&](auto& entry) {

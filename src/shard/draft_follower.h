@@ -59,11 +59,14 @@ class DraftFollower : public std::enable_shared_from_this<DraftFollower> {
   };
 
   std::optional<Source> ChooseSource(const DraftRecord& draft);
+  void TryAnotherSourceAfter(Duration wait);
+  bool LeaveSource();
   void BeginRound();
   void OnListed(Result<FollowedDraft> listed);
   void AskForMore();
-  void OnRows(const Uid& upload, const UploadProgress& listed, uint64_t sequence, Result<ReplayedRows> rows);
-  void OnDone(bool is_ok);
+  void OnRows(uint64_t round, const Uid& upload, const UploadProgress& listed, uint64_t sequence,
+              Result<ReplayedRows> rows);
+  void OnDone(uint64_t round, bool is_ok);
   void EndRound();
   void ReviewAdvance(const DraftRecord* draft);
 
@@ -81,8 +84,10 @@ class DraftFollower : public std::enable_shared_from_this<DraftFollower> {
   uint64_t turn_ = 0;
   Duration wait_{};
   uint64_t finished_there_ = 0;  // as the usual source last said
+  uint64_t fetched_bytes_ = 0;   // since a trial of another began or ended
 
   // Of one round.
+  uint64_t round_ = 0;
   Source source_;
   Uploads wanted_;
   std::optional<uint64_t> next_;  // of the first of those
