@@ -105,7 +105,8 @@ Call::Pick Call::Choose(Time now) {
 void Call::MoveOn(Time now) {
   const FlightContext& context = flight_.context();
   const Pick next = Choose(now);
-  if (!part_.empty() && next.standing >= Standing::kSilent) return SettleForPart();
+  if (!part_.empty() && next.standing >= Standing::kSilent)
+    return MayYetHaveAWholeReply() ? Rest(now) : SettleForPart();
   const bool is_patient = outwaits_cut_ || AwaitsAFirstDial();
   const bool has_nobody = !next.slot || (next.standing >= Standing::kSilent && HaveAllRefused());
   // A server that ran out of time was given nearly all of it.
@@ -116,8 +117,13 @@ void Call::MoveOn(Time now) {
     context.counters.hedges.Add();
   }
   if (next.slot && !(flight_.gives_way() && IsLongLost(now))) return SendTo(*next.slot, now);
+  Rest(now);
+  if (next.slot) act_at_ = now;
+}
+
+void Call::Rest(Time now) {
   if (rests_until_ == Time()) rests_until_ = now + tuning::kRetryInterval;
-  act_at_ = next.slot ? now : std::min(rests_until_, now < give_up_at_ ? give_up_at_ : kNever);
+  act_at_ = std::min(rests_until_, now < give_up_at_ ? give_up_at_ : kNever);
 }
 
 // While lookups are held back, a hedge would only take the place of one.
@@ -336,6 +342,14 @@ bool Call::IsAnyInFirstDial() const {
 // A server that is slow to greet has not failed. A router tells its caller so, who may have other routers.
 bool Call::AwaitsAFirstDial() const {
   return flight_.awaits_first_dials() && (refusal_.reason() == kShardIsBeingDialled || IsAnyInFirstDial());
+}
+
+// From a server that it has yet to reach. Of routers, only the few that the reader keeps count.
+bool Call::MayYetHaveAWholeReply() const {
+  const Dialling& dialling = flight_.context().dialling;
+  return flight_.awaits_first_dials() && std::ranges::any_of(choices_.usual, [&](PeerId peer) {
+           return dialling.MayOpenSoon(peer) && (!is_routed() || dialling.IsWanted(peer));
+         });
 }
 
 bool Call::AwaitsOnlySilence(Time now) const {

@@ -84,6 +84,7 @@ class Call final : public Asker {
 
   Pick Choose(Time now);
   void MoveOn(Time now);
+  void Rest(Time now);
   void Hedge(Time now);
   void SendTo(uint32_t slot, Time now);
   bool PayForHedge(Time now);
@@ -94,6 +95,7 @@ class Call final : public Asker {
   bool HaveAllRefused() const;
   bool IsLongLost(Time now) const;
   bool AwaitsAFirstDial() const;
+  bool MayYetHaveAWholeReply() const;
   void End(State state);
 
   Flight& flight_;

@@ -144,6 +144,57 @@ TEST_F(ThreeRoutersTest, APartWaitsForOtherRoutersOnlyForHalfOfTheTime) {
   EXPECT_EQ(LackedBy(patient), 3);
 }
 
+class UndialledReplicaTest : public FlightTest {
+ protected:
+  static constexpr PeerId kUndialled = 1;
+
+  // The one replica that it has dialled lacks the version, and the router cannot reach the other.
+  const Asked& AskAndGetAPart() {
+    holders_ = {{0, kUndialled}};
+    undialled_ = {kUndialled};
+    Begin(LookupPath::kAuto, {.shards = 1});
+    const Asked& asked = Ask("wide", 100, {.deadline = 3s, .allow_partial = true});
+    Go();
+    Reply(std::exchange(sent_, {}).at(0), Error(Code::kVersionUnavailable, "not held"));
+    const Sent routed = std::exchange(sent_, {}).at(0);
+    EXPECT_EQ(routed.peer, kRouter);
+    Answer(routed, 100);
+    Wait(100ms);
+    EXPECT_EQ(asked.code(), std::nullopt);
+    return asked;
+  }
+};
+
+TEST_F(UndialledReplicaTest, ARoutersPartDoesNotEndTheWaitForIt) {
+  const Asked& asked = AskAndGetAPart();
+  Connect(kUndialled);
+  AnswerAll();
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.answer->complete());
+}
+
+TEST_F(UndialledReplicaTest, ThePartIsGivenOnceTheDialHasFailed) {
+  const Asked& asked = AskAndGetAPart();
+  Disconnect(kUndialled);
+  Wait(20ms);
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_FALSE(asked.answer->complete());
+}
+
+TEST_F(FlightTest, APartDoesNotEndTheWaitForTheFirstConnectionToAnotherRouter) {
+  undialled_ = {kRouter + 1};
+  Begin(LookupPath::kRouters);
+  ShowRouters(2);
+  const Asked& asked = Ask("wide", 2, {.deadline = 3s, .allow_partial = true});
+  Go();
+  Answer(std::exchange(sent_, {}).at(0), 1);
+  Wait(100ms);
+  Connect(kRouter + 1);
+  AnswerAll();
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.answer->complete());
+}
+
 TEST_F(FlightTest, ALookupThatOnlyWaitsForAStalledRouterTimesOutThoughItsShardsAreYetToBeDialled) {
   for (PeerId node = 0; node < kRouter; ++node) undialled_.insert(node);
   Begin(LookupPath::kAuto);

@@ -81,6 +81,7 @@ class Dialling {
     if (!IsLinked(peer)) return MayOpenSoon(peer) && link.is_wanted && (has_undialled_ || next_tick_ <= now);
     return now < link.new_until && (link.is_opening || contacts_[peer].heard_at == link.opened_at);
   }
+  bool IsWanted(PeerId peer) const { return links_[peer].is_wanted; }
   bool IsOfUse(PeerId peer) const { return IsLinked(peer) || (links_[peer].is_wanted && HasTried(peer)); }
   bool HasTried(PeerId peer) const { return IsLinked(peer) || !links_[peer].failure.ok(); }
   const Peer& PeerAt(PeerId peer) const { return (*peers_)[peer]; }
