@@ -205,8 +205,10 @@ void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, co
   const bool is_shed =
       (code == Code::kDeadlineExceeded || code == Code::kOverloaded) && reply.reason == Reason::kNone;
   const bool is_too_late = code == Code::kOk && now > attempt.started + attempt.time;
-  if ((is_shed || is_too_late) && attempt.time != 0ns && !attempt.is_outrun)
-    pacing_.OnMissed(attempt.sent, attempt.time, now, is_shed || header.waited_us * 4us > latency);
+  if ((is_shed || is_too_late) && attempt.time != 0ns && !attempt.is_outrun) {
+    const bool was_queued = header.waited_us * 4us > latency || 4 * (now - reply.arrived) > attempt.time;
+    pacing_.OnMissed(attempt.sent, attempt.time, now, is_shed || was_queued);
+  }
   if (code == Code::kVersionUnavailable) contact.lags_since = std::min(contact.lags_since, attempt.sent);
   if (ShowsALack(reply, header)) {
     if (attempt.is_owed_rows && !IsOnlyLagging(peer, reply.status(), now)) NoteLack(contact, now);

@@ -86,9 +86,13 @@ void Pacing::OnAnswered(Time sent, Duration time, Time now) {
   const bool has_window = HasWindow(now);
   const bool are_others_late = has_window || (run_ && now - landed_at_ < tuning::kLongestStep);
   if (are_others_late && time > tuning::kAmpleTime * slow_for_ && 2 * latency < time) return;
-  run_.reset();
   last_latency_ = latency;
   const Duration since = now - std::exchange(landed_at_, now);
+  if (run_) {
+    run_->late_for += since;
+    run_->lead -= since / tuning::kFlightsPerMissUndone;
+    if (has_window || run_->lead <= 0ns) run_.reset();
+  }
   if (!typical_) typical_ = latency;
   if (!has_window || latency < *typical_)
     *typical_ +=
@@ -109,20 +113,28 @@ void Pacing::OnAnswered(Time sent, Duration time, Time now) {
   }
 }
 
-// More than the cluster can take makes every lookup late, and ever later until some buffer is full. Anything
-// less may have another cause, and then each lookup that is held back is one more that is lost.
+// More than the cluster can take makes most lookups late, and ever later until some buffer is full. Fewer
+// may have another cause, and then each lookup that is held back is one more that is lost.
 void Pacing::OnMissed(Time sent, Duration time, Time now, bool was_queued) {
   if (sent < moved_at_) return;
   Tally(/*is_lost=*/true, now);
   const Duration latency = now - sent;
   const Duration since = std::min(now - std::exchange(landed_at_, now), tuning::kLongestStep);
   const bool is_clear = was_queued || 2 * latency > 3 * time;
-  last_latency_ = time;
-  // A prompt refusal does not show that lookups with more time would fare as badly.
-  if (!HasWindow(now)) slow_for_ = run_ && 2 * latency < time ? std::min(slow_for_, time) : time;
+  // A prompt refusal does not show that lookups with more time would fare as badly. A miss does, and callers
+  // that are behind give each lookup whatever time is left, so that some have next to none.
+  if (2 * latency < time) {
+    if (!HasWindow(now)) slow_for_ = run_ ? std::min(slow_for_, time) : time;
+  } else {
+    slow_for_ = HasWindow(now) ? std::max(slow_for_, time) : time;
+  }
+  last_latency_ = HasWindow(now) ? std::max(slow_for_, time) : time;
   if (!run_) run_ = {.first_sent = sent, .first_latency = latency};
   if (sent > run_->first_sent) {
-    if (is_clear) run_->late_for += since;
+    if (is_clear) {
+      run_->late_for += since;
+      run_->lead += since;
+    }
     // The queue that a stall leaves only shrinks.
     const Duration growth = std::clamp(latency - run_->first_latency, 0ns, 4 * (sent - run_->first_sent));
     if (run_->late_for + (tuning::kWeightOfGrowth * growth) >= tuning::kLongestBurst)

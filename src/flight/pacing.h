@@ -24,12 +24,12 @@ struct ShardSpan {
 //
 // 1. Servers know their queues, and a quiet reader does not. It sends the least share that any shard asks
 //    for, but only while it has lookups to save: a queue does not show that any is late.
-// 2. No server sees a full link. So a reader whose replies all come too late bounds its lookups in flight.
-//    That window may fall below one, which leaves a gap after each. It keeps about half of the flights
-//    prompt, and ends if it cannot, or need not.
+// 2. No server sees a full link, or a reader's full processor. So a reader that keeps missing over a third of
+//    its flights bounds those in flight. That window may fall below one, which leaves a gap after each. It
+//    keeps about half of the flights prompt, and ends if it cannot, or need not.
 //
 // Silence counts for neither, so a dead shard is not taken for overload. Both spare lookups with ample time.
-// journal/overload-rules.md and holding-back-while-it-helps.md have what each gains.
+// journal/overload-rules.md and overloaded-rankers.md have what each gains.
 class Pacing {
  public:
   explicit Pacing(uint64_t seed) : random_(seed) {}
@@ -46,8 +46,8 @@ class Pacing {
   void OnAnswered(Time sent, Duration time, Time now);
   // A flight has its rows, though its time is spent on something else.
   void OnRowsInDoubt() { run_.reset(); }
-  // The reply to a call that was sent at `sent` has come too late, or has refused it for load. Its server may
-  // own to the queue.
+  // The reply to a call that was sent at `sent` has come too late, or has refused it for load. It may be known
+  // to have been in a queue, at its server or in this process.
   void OnMissed(Time sent, Duration time, Time now, bool was_queued);
 
   // Of the shards, only these count from now on, since they have every row.
@@ -80,11 +80,12 @@ class Pacing {
     double At(Time now) const;
   };
 
-  // Of misses, with no flight on time.
+  // Of misses, in which too few flights were on time.
   struct Run {
     Time first_sent;
     Duration first_latency{};
     Duration late_for{};
+    Duration lead{};  // of the misses over those
   };
 
   bool Heeds(const Share& share) const { return share.shard == kAnyShard || heeded_.Has(share.shard); }
@@ -105,7 +106,7 @@ class Pacing {
   // A round is a slow flight that was sent after the last had come back. A stall makes only one.
   Time round_at_;
   std::optional<Run> run_;
-  Duration slow_for_{};  // the time of the flight that began the window
+  Duration slow_for_{};  // the most time with which a flight has missed in this window
   double window_ = 0;
   Time cut_at_ = Time::min();
   Time ends_at_;  // unless it shows that it helps

@@ -130,10 +130,11 @@ inline constexpr double kRefusalsPerDoubling = 3;
 inline constexpr Duration kShareLasts = 3s;
 // A lookup is spared if it has so many times as long as those that are late.
 inline constexpr int kAmpleTime = 4;
-// A window begins once all lookups have been late for longer than a burst explains, or sooner if each is
-// later than the last. No miss counts for more than a step.
+// A window begins once lookups have kept missing for longer than a burst explains, or sooner if each is later
+// than the last. No miss counts for more than a step, and so many flights on time undo it.
 inline constexpr Duration kLongestBurst = 400ms;
 inline constexpr Duration kLongestStep = 100ms;
+inline constexpr int kFlightsPerMissUndone = 2;
 inline constexpr int kWeightOfGrowth = 6;
 // It outlasts its term only while it holds lookups back, and one flight in so many is then prompt.
 inline constexpr Duration kTerm = 1500ms;
