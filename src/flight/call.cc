@@ -72,12 +72,16 @@ Call::Pick Call::Choose(Time now) {
     return standing;
   };
 
+  // A router that has lost a shard sends its part only when this call would give up too.
+  const bool is_held = is_routed() && flight_.allows_partial() &&
+                       now - history_.started >= std::max(tuning::kSilence, give_up_at_ - now);
   is_stranded_ = true;
   for (uint32_t slot = 0; slot < choices_.usual.size() && best.standing != Standing::kTrusted; ++slot) {
     const Standing standing = consider(slot);
     // Only a hedge goes further for a stall, since hedges have a budget.
     is_stranded_ &= standing > (asked_ == 0 ? Standing::kLacking : Standing::kLate) ||
-                    (awaited_ != 0 && is_stalled(choices_[slot])) || (lacked_by_ & Bit(slot)) != 0;
+                    (awaited_ != 0 && (is_held || is_stalled(choices_[slot]))) ||
+                    (lacked_by_ & Bit(slot)) != 0;
   }
   if (best.standing == Standing::kTrusted) {
     const uint32_t first = *best.slot;

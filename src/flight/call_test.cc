@@ -311,6 +311,20 @@ TEST_P(UndialledShardsTest, TheWaitForAConnectionEndsBeforeTheDeadline) {
   EXPECT_EQ(asked.code(), GetParam() ? std::optional(Code::kOk) : std::nullopt);
 }
 
+TEST_F(FlightTest, TheNodesAreTriedBeforeARouterGivesUpOnASilentShard) {
+  Begin(LookupPath::kAuto);
+  const Asked& asked = Ask("wide", 2, {.deadline = 10s, .allow_partial = true});
+  Go();
+  const Sent held = std::exchange(sent_, {}).at(0);
+  for (int step = 0; step < 150; ++step) {
+    HearOnlyFromNodesFor(10ms);
+    AnswerProbes();
+  }
+  Answer(held, 1);
+  ASSERT_EQ(asked.code(), Code::kOk);
+  EXPECT_TRUE(asked.answer->complete());
+}
+
 TEST_P(HalfBlindRoutersTest, TheNodesGetTheTimeThatIsLeftWhenTheRoutersHaveWaitedInVain) {
   const Asked& asked = Ask("wide", 2, {.deadline = 3s, .allow_partial = GetParam()});
   Go();

@@ -118,6 +118,7 @@ class Flight {
   Time doubted_at() const { return doubted_at_; }
   bool skips_routers() const { return skips_routers_; }
   bool is_owed_rows() const { return is_owed_rows_; }
+  bool allows_partial() const { return (flags_ & ShardCallHeader::kAllowPartial) != 0; }
   // Whether its calls end once their servers have long been lost, and not only at the deadline.
   bool gives_way() const { return allows_partial() || is_in_the_way_; }
   bool awaits_first_dials() const;
@@ -140,7 +141,6 @@ class Flight {
   void RelayToSelf(const Bytes& message, Call& call, uint32_t slot, Time now);
 
  private:
-  bool allows_partial() const { return (flags_ & ShardCallHeader::kAllowPartial) != 0; }
   void HearNews(PeerId teller, const ShardReplyHeader& reply);
   void FetchViewOf(PeerId teller) const;
   void StartCalls(Time now);
