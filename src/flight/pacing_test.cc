@@ -100,6 +100,28 @@ TEST_F(PacingTest, LookupsWithAmpleTimeAreSpared) {
   EXPECT_EQ(Admitted(100ms), 1000);
 }
 
+TEST_F(PacingTest, LookupsThatHadLittleTimeLeftDoNotMakeTheOthersAmple) {
+  for (int i = 0; i < 100; ++i) {
+    now_ += 5ms;
+    pacing_.OnMissed(now_ - 5ms, 1ms, now_, /*was_queued=*/true);
+  }
+  ASSERT_TRUE(pacing_.HasWindow(now_));
+  MissFor(1ms);
+  EXPECT_LE(Admitted(), 2);
+}
+
+TEST_F(PacingTest, FlightsThatAreOnTimeNowAndThenDoNotHideAnOverload) {
+  const auto opens_window = [&](int answers) {
+    for (int round = 0; round < 10 && !pacing_.HasWindow(now_); ++round) {
+      for (int answer = 0; answer < answers; ++answer) Answer(10ms);
+      MissFor(6 * kTime);
+    }
+    return pacing_.HasWindow(now_);
+  };
+  EXPECT_FALSE(opens_window(20));
+  EXPECT_TRUE(opens_window(4));
+}
+
 TEST_F(PacingTest, AStallABurstOrASlowNetworkIsNoOverload) {
   const Time before_stall = now_;
   for (int i = 0; i < 50; ++i)
