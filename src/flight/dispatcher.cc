@@ -36,6 +36,7 @@ Status OutageFor(const PendingLookup& lookup, const Status& outage) {
 Dispatcher::Dispatcher(Transport& transport, const Shared& shared, const Options& options)
     : host_(shared.host),
       timetable_(shared.timetable),
+      has_siblings_(options.paths.is_busy && !options.in_router),
       pacing_(options.seed + 2),
       contacts_(transport, hedging_, pacing_, options.defences, options.seed),
       dialling_(transport, contacts_, options.room, options.seed + 1),
@@ -107,12 +108,16 @@ void Dispatcher::Depart(Time now) {
   for (;;) {
     while (!again_.empty()) Start(std::exchange(again_, {}), /*are_new=*/false, now);
     const size_t answers = answered_.size();
-    Lookups departing = admission_.TakeDeparting(flights_.size(), now, answered_);
+    Lookups departing = admission_.TakeDeparting(FlightsUnderWay(), now, answered_);
     if (answered_.size() > answers) context_.counters.refused.Add(answered_.size() - answers);
     if (departing.empty()) return dialling_.WatchTheLate(now);
     Start(std::move(departing), /*are_new=*/true, now);
   }
 }
+
+// A client's lookup goes to the thread with least to do, so one flight here means that no other is idle.
+// Theirs count only once, since nothing tells this thread when they end.
+size_t Dispatcher::FlightsUnderWay() const { return flights_.size() + (has_siblings_ ? 1 : 0); }
 
 AnswerPtr Dispatcher::RefusalOf(const PendingLookup& lookup, bool has_version, Time now) const {
   const Routes& routes = paths_.routes();

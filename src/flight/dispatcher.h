@@ -104,6 +104,7 @@ class Dispatcher {
  private:
   using Flights = std::list<Flight>;
 
+  size_t FlightsUnderWay() const;
   // Only new ones may be held back.
   void Start(Lookups lookups, bool are_new, Time now);
   void Advise(const PendingLookup& lookup, Time now);
@@ -118,6 +119,7 @@ class Dispatcher {
 
   Host& host_;
   Timetable& timetable_;
+  const bool has_siblings_;  // it is one of a client's several threads
   Hedging hedging_;
   Pacing pacing_;
   Governor governor_;  // a router's

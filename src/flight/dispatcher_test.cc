@@ -1,10 +1,23 @@
-// When a reader that hears no advice holds lookups back by itself.
+// When a reader that hears no advice holds lookups back by itself, or keeps them waiting.
 #include <map>
 
 #include "flight/three_servers.h"
 
 namespace sheaf {
 namespace {
+
+TEST_F(FlightTest, OnOneOfSeveralThreadsLookupsGatherBehindASingleFlightUntilItEnds) {
+  is_busy_ = true;
+  Begin(LookupPath::kRouters);
+  for (int lookup = 0; lookup < 3; ++lookup) {
+    Ask("wide", 2, {.deadline = 12ms});
+    dispatcher().Add(std::exchange(ready_, {}));
+    dispatcher().Depart(now_);
+  }
+  ASSERT_EQ(sent_.size(), 1);
+  Answer(std::exchange(sent_, {}).at(0));
+  EXPECT_EQ(sent_.size(), 1);
+}
 
 // A lookup every 10 ms, with 12 ms to spare.
 class HoldingBackTest : public ThreeServersTest {
@@ -56,6 +69,11 @@ TEST_F(HoldingBackTest, LateRepliesHoldLookupsBackUntilTheQueuesHaveGone) {
 TEST_F(HoldingBackTest, SoDoNodesThatReadCallsTooLate) {
   refusal_ = {Code::kDeadlineExceeded, "late"};
   EXPECT_GT(HeldBackOf(200, 14ms), 100);
+}
+
+TEST_F(HoldingBackTest, SoDoRepliesThatThisProcessReadsTooLate) {
+  lay_unread_ = 10ms;
+  EXPECT_GT(HeldBackOf(200, 14ms), 50);
 }
 
 TEST_F(HoldingBackTest, SoDoRefusalsForOverload) {

@@ -46,8 +46,8 @@ class Pacing {
   void OnAnswered(Time sent, Duration time, Time now);
   // A flight has its rows, though its time is spent on something else.
   void OnRowsInDoubt() { run_.reset(); }
-  // The reply to a call that was sent at `sent` has come too late, or has refused it for load. It may be known
-  // to have been in a queue, at its server or in this process.
+  // The reply to a call that was sent at `sent` has come too late, or has refused it for load. It may be
+  // known to have been in a queue, at its server or in this process.
   void OnMissed(Time sent, Duration time, Time now, bool was_queued);
 
   // Of the shards, only these count from now on, since they have every row.

@@ -51,7 +51,7 @@ class FlightTest : public testing::Test, private Transport, private Dispatcher::
     dispatcher_.emplace(
         static_cast<Transport&>(*this),
         Dispatcher::Shared{*this, *this, counters_, timetable_, std::make_shared<SharedBudget>()},
-        Dispatcher::Options{.paths = {.path = path, .zone = zone_},
+        Dispatcher::Options{.paths = {.path = path, .zone = zone_, .is_busy = is_busy_},
                             .room = room_,
                             .in_router = in_router_,
                             .defences = defences_});
@@ -252,6 +252,7 @@ class FlightTest : public testing::Test, private Transport, private Dispatcher::
   std::string teller_;  // the last that was asked for its view
   std::optional<Currency> currency_;
   bool in_router_ = false;
+  bool is_busy_ = false;
   std::optional<PeerId> cut_off_;
   Health routers_word_ = Health::kCutOff;  // if that is a router
   Duration router_called_{};               // how long a router says that its shards took
