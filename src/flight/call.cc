@@ -62,8 +62,8 @@ Call::Pick Call::Choose(Time now) {
     const PeerId peer = choices_[slot];
     const Standing standing = peer == kSelf ? Standing::kTrusted : contacts.Consider(peer, now);
     // A dead shard must not multiply the routers' load.
-    const bool would_send_a_part = !part_.empty() && peer != kSelf &&
-                                   now < contacts[peer].lacks_until - tuning::kLackLasts + tuning::kSilence;
+    const bool would_send_a_part =
+        !part_.empty() && peer != kSelf && contacts[peer].HasJustLacked(flight_.time(), now);
     // However healthy it is, one that has refused would most likely do so again.
     Standing rank = (ever_refused_by_ & Bit(slot)) != 0 ? std::max(standing, Standing::kSilent) : standing;
     // A router that lacked rows a while ago is a better hope.

@@ -121,6 +121,17 @@ TEST_F(ThreeRoutersTest, IfAllLackRowsTheLargestPartIsGivenAtOnceAndForAWhileOne
   EXPECT_EQ(LackedBy(third), 0);
 }
 
+TEST_F(ThreeRoutersTest, ThePartsThatAHastyLookupGotAreNotHeldAgainstAPatientOne) {
+  Ask("wide", kIds, {.deadline = 10ms, .allow_partial = true});
+  Go();
+  for (int router = 0; router < 3; ++router) AnswerNext(5);
+
+  const Asked& patient = AskForAnyPart();
+  AnswerNext(5);
+  AnswerAll();
+  EXPECT_EQ(LackedBy(patient), 0);
+}
+
 TEST_F(ThreeRoutersTest, APartOutlivesOtherRoutersThatRefuseOrHangUp) {
   const Asked& asked = AskForAnyPart();
   AnswerNext(3);

@@ -145,13 +145,17 @@ void Contacts::NoteLapse(PeerId peer, Time now, bool straggles) {
   contact.straggled_at = now;
 }
 
-void Contacts::NoteLack(Contact& contact, Time now) {
+void Contacts::NoteLack(Contact& contact, Duration time, Time now) {
   if (contact.kind == PeerKind::kRouter && std::exchange(replies_on_trial_, tuning::kRepliesOnTrial) == 0) {
     for (Contact& other : contacts_) {
       if (other.lacks_until <= now) other.lacks_until = {};
     }
   }
   contact.lacks_until = now + tuning::kLackLasts;
+  // A hasty call must not undo what a patient one has just shown.
+  if (2 * time < contact.lacked_with && now < contact.lacked_at + tuning::kSilence) return;
+  contact.lacked_at = now;
+  contact.lacked_with = time;
 }
 
 void Contacts::OnOpen(PeerId peer, PeerKind kind, Time now) {
@@ -211,7 +215,8 @@ void Contacts::Learn(PeerId peer, const Attempt& attempt, const Frame& reply, co
   }
   if (code == Code::kVersionUnavailable) contact.lags_since = std::min(contact.lags_since, attempt.sent);
   if (ShowsALack(reply, header)) {
-    if (attempt.is_owed_rows && !IsOnlyLagging(peer, reply.status(), now)) NoteLack(contact, now);
+    if (attempt.is_owed_rows && !IsOnlyLagging(peer, reply.status(), now))
+      NoteLack(contact, attempt.time, now);
     return;
   }
   // A router that runs out of time may have waited for a shard, and not in its own queue.

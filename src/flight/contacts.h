@@ -64,6 +64,8 @@ class Contacts {
     bool is_crowded = false;        // or was until lately
     Time crowded_until;
     Time lacks_until;
+    Time lacked_at;
+    Duration lacked_with{};    // the time of that flight
     Time lags_since = kNever;  // a router has refused every call since, for want of its version
     Time heard_at;             // or when it was opened; of a closed one, when it last was of use
     Time busy_until;
@@ -77,6 +79,12 @@ class Contacts {
     // So does time, since one that is passed over gets no calls.
     double Straggles(Time now) const {
       return straggles / (1 + (Seconds(now - straggled_at) / Seconds(tuning::kStragglesHalveIn)));
+    }
+    // Only a call that had about as much time shows that, since a router gives up sooner on a hasty one.
+    bool HasJustLacked(Duration time, Time now) const {
+      const Duration heeded = std::min<Duration>(time, 2 * tuning::kLongestWaitForAServer);
+      return now < lacked_at + tuning::kSilence &&
+             lacked_with >= heeded - (heeded / tuning::kTimePerHandOver);
     }
     bool says_unhealthy() const { return said != Health::kServing && said != Health::kOverloaded; }
     // For how long it has owed a reply, and given none.
@@ -145,7 +153,7 @@ class Contacts {
              Time now);
   void LearnOfLoad(Contact& contact, const Attempt& attempt, const ShardReplyHeader& header, Time now);
   void JudgeRouters(const Attempt& attempt, const ShardReplyHeader& header, Time now);
-  void NoteLack(Contact& contact, Time now);
+  void NoteLack(Contact& contact, Duration time, Time now);
 
   Transport& transport_;
   Hedging& hedging_;
