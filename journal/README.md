@@ -120,6 +120,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 |---|---|---|---|---|
 | [whole-lanes](whole-lanes.md) | 2027-01-10 | Every lane may hold every table, and a reader has a home lane and one other. | `src/flight/lane_preference.h` | Stands |
 | [whole-lanes-on-separate-machines](whole-lanes-on-separate-machines.md) | 2027-01-10 | Whole lanes carry 250,000 requests/s at 100 ms, and 180 x 3 misses its aim. Readers remember stragglers, and the hedges' budget stays. | `bench/machines` | Open |
+| [last-runs-on-separate-machines](last-runs-on-separate-machines.md) | 2027-01-10 | A stall is no queue, and a follower tries other sources. Hedges stay as they are. | `bench/machines` | |
 | [one-upload-for-all-lanes](one-upload-for-all-lanes.md) | 2027-01-10 | Lanes pull a writer's messages from each other, and all bulk copies yield by the link. | `src/shard/draft_follower.h` | Stands |
 | [changing-lanes](changing-lanes.md) | 2027-01-10 | A new lane catches up in rounds beside deltas, and retained versions lose a removed one. | `src/control/lane_change.h` | Stands |
 | [a-new-model-every-day](a-new-model-every-day.md) | 2027-01-09 | A new model takes its predecessor's plan and hot lists, and a first plan has lanes wherever they pay. | `src/control/plan_choice.h` | Stands |

@@ -60,23 +60,22 @@ void DraftFollower::TryAnotherSourceAfter(Duration wait) {
   fetched_bytes_ = 0;
   context_.host.After(wait, [this, self = shared_from_this(), wait] {
     if (stopped_) return;
+    if (in_flight_ == 0) return TryAnotherSourceAfter(wait);
     const double before = static_cast<double>(std::exchange(fetched_bytes_, 0)) / Seconds(wait);
-    if (!LeaveSource()) return TryAnotherSourceAfter(wait);
-    context_.host.After(kTrial, [this, self, wait, before, turn = turn_] {
-      if (stopped_) return;
+    const uint64_t kept = turn_;
+    TakeTurn((2 * trials_++) + 1);
+    context_.host.After(kTrial, [this, self, wait, before, kept] {
       const bool is_faster = static_cast<double>(fetched_bytes_) / Seconds(kTrial) > 2 * before;
-      if (!is_faster && turn == turn_) LeaveSource();
+      if (!is_faster) TakeTurn(kept);
       TryAnotherSourceAfter(is_faster ? kTrial : 2 * wait);
     });
   });
 }
 
-// Only if it owes rows. Those are still written when they come.
-bool DraftFollower::LeaveSource() {
-  if (std::exchange(in_flight_, 0) == 0) return false;
-  has_failed_ = true;
-  EndRound();
-  return true;
+// Rows that the last source owes are still written when they come.
+void DraftFollower::TakeTurn(uint64_t turn) {
+  turn_ = turn;
+  BeginRound(++round_);
 }
 
 void DraftFollower::ReviewAdvance(const DraftRecord* draft) {
@@ -87,25 +86,28 @@ void DraftFollower::ReviewAdvance(const DraftRecord* draft) {
   if (std::exchange(is_advancing_, is_advancing) != is_advancing) intake_.on_change();
 }
 
-void DraftFollower::BeginRound() {
-  if (stopped_) return;
+void DraftFollower::BeginRound(uint64_t round) {
+  if (stopped_ || round != round_) return;
   const DraftRecord* draft = catalogs_.known().FindDraft(key_.version);
   ReviewAdvance(draft);
   if (stopped_) return;
+  wanted_.clear();
+  next_.reset();
+  in_flight_ = 0;
   has_gained_ = has_failed_ = false;
   const std::optional<Source> source = ChooseSource(*draft);
-  if (!source) return OnListed(Status(Code::kNotFound, "no node takes the rows"));
+  if (!source) return OnListed(round, Status(Code::kNotFound, "no node takes the rows"));
   source_ = *source;
   const FollowDraft request{.draft = {key_.version, source_.shard},
                             .wait = turn_ % 2 == 0 ? wait_ : Duration(),
                             .finished = finished_there_};
-  context_.host.CallMessage<FollowedDraft>(source_.address, kFollowDraft, request,
-                                           request.wait + kListTimeout,
-                                           std::bind_front(&DraftFollower::OnListed, shared_from_this()));
+  context_.host.CallMessage<FollowedDraft>(
+      source_.address, kFollowDraft, request, request.wait + kListTimeout,
+      std::bind_front(&DraftFollower::OnListed, shared_from_this(), round));
 }
 
-void DraftFollower::OnListed(Result<FollowedDraft> listed) {
-  if (stopped_) return;
+void DraftFollower::OnListed(uint64_t round, Result<FollowedDraft> listed) {
+  if (stopped_ || round != round_) return;
   has_failed_ = !listed.ok();
   if (listed.ok()) {
     if (turn_ % 2 == 0) finished_there_ = listed->finished;
@@ -173,9 +175,6 @@ void DraftFollower::OnDone(uint64_t round, bool is_ok) {
 }
 
 void DraftFollower::EndRound() {
-  ++round_;
-  wanted_.clear();
-  next_.reset();
   std::erase_if(uploads_, [&](auto& entry) {
     auto& [upload, progress] = entry;
     if (!progress.end || progress.FirstMissing() < *progress.end) return false;
@@ -192,7 +191,7 @@ void DraftFollower::EndRound() {
   // The usual source may only be a moment behind the others, so they are not asked at once.
   if (has_failed_ || (!has_gained_ && (!was_usual || wait_ == kLongestWait))) ++turn_;
   const Duration pause = has_failed_ && was_usual && !has_gained_ ? wait_ / 2 : Duration();
-  context_.host.After(pause, std::bind_front(&DraftFollower::BeginRound, shared_from_this()));
+  context_.host.After(pause, std::bind_front(&DraftFollower::BeginRound, shared_from_this(), ++round_));
 }
 
 }  // namespace sheaf

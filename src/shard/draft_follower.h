@@ -36,7 +36,7 @@ class DraftFollower : public std::enable_shared_from_this<DraftFollower> {
   DraftFollower(NodeContext& context, const CatalogKeeper& catalogs, DraftKey key, Intake intake)
       : context_(context), catalogs_(catalogs), key_(key), intake_(std::move(intake)) {}
 
-  void Start() { BeginRound(); }
+  void Start() { BeginRound(round_); }
   // None of the intake's functions is called afterwards.
   void Stop() { stopped_ = true; }
   // The draft takes no more rows from writers, so whatever is missing is there to be had.
@@ -60,9 +60,9 @@ class DraftFollower : public std::enable_shared_from_this<DraftFollower> {
 
   std::optional<Source> ChooseSource(const DraftRecord& draft);
   void TryAnotherSourceAfter(Duration wait);
-  bool LeaveSource();
-  void BeginRound();
-  void OnListed(Result<FollowedDraft> listed);
+  void TakeTurn(uint64_t turn);
+  void BeginRound(uint64_t round);
+  void OnListed(uint64_t round, Result<FollowedDraft> listed);
   void AskForMore();
   void OnRows(uint64_t round, const Uid& upload, const UploadProgress& listed, uint64_t sequence,
               Result<ReplayedRows> rows);
@@ -84,7 +84,8 @@ class DraftFollower : public std::enable_shared_from_this<DraftFollower> {
   uint64_t turn_ = 0;
   Duration wait_{};
   uint64_t finished_there_ = 0;  // as the usual source last said
-  uint64_t fetched_bytes_ = 0;   // since a trial of another began or ended
+  uint64_t trials_ = 0;
+  uint64_t fetched_bytes_ = 0;  // since a trial of another began or ended
 
   // Of one round.
   uint64_t round_ = 0;
