@@ -56,7 +56,8 @@ A base on the first delta left a hole: after it, a retry of a delta that only th
 | **The source's records of keys, entered under the copy's version** | **Chosen.** The copy then judges retries and reruns with the code that it had, and its pages keep them. A retry returns the first version of the copy that was made after it. |
 
 Each answer to the mirror's watch has the last 16, so a mirror that keeps up makes no further call. One that is further behind fetches up to the catalog's 2,000. Earlier files are refused by the source's time for forgotten deltas, but earlier arrays pass.
-Keys of held versions, rollbacks and rebalances stay behind: their retry would report a change that the copy never made.
+Keys of rollbacks, rebalances and versions that are still held stay behind: their retry would report a change that the copy never made.
+At first a held version's key stayed behind for good, and a model tester's rerun of hold and promote undid a later delta. It now travels with the promotion, if that is retained or among the last 50 outcomes.
 
 Two rules had assumed one key for each version. A page of keys could end within a version, and lose the rest. And "the last delta may be sent again" went by the number, so it excused every delta of a skipped stretch.
 The mirror's own key takes a place too, so a copy remembers as few as half as many of the source's.

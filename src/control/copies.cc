@@ -1,8 +1,7 @@
 #include "control/copies.h"
 
 #include <algorithm>
-#include <ranges>
-#include <set>
+#include <map>
 
 #include "control/reruns.h"
 #include "control/retry_keys.h"
@@ -77,24 +76,32 @@ void GuardCopiedTable(const CopyTerms& copy, TableRecord& table) {
   table.input.patched_ns = std::max(table.input.patched_ns, latest_ns + 1);
 }
 
-// A held version is not copied, and a rollback or a rebalance means something else in another cluster.
+// A held version is copied only once it is promoted, and its key then goes under the promotion's number. A
+// rollback or a rebalance means something else in another cluster.
 CarriedKeys KeysToCarry(const Catalog& catalog, const Manifest& version, size_t count) {
-  std::set<uint64_t> held;
-  for (const VersionRecord& each : catalog.versions) {
-    if (each.manifest.held) held.insert(each.manifest.number);
-  }
-  for (const DraftOutcome& outcome : catalog.history) {
-    if (outcome.held) held.insert(outcome.number);
+  std::map<uint64_t, uint64_t> held;        // the content of each
+  std::map<uint64_t, uint64_t> promotions;  // the last of each content
+  const auto note = [&](uint64_t number, uint64_t content, DraftKind kind, bool is_held) {
+    if (is_held && content != 0) held[number] = content;
+    if (kind == DraftKind::kPromotion && number <= version.number)
+      promotions[content] = std::max(promotions[content], number);
+  };
+  for (const VersionRecord& each : catalog.versions)
+    note(each.manifest.number, each.content, each.kind, each.manifest.held);
+  for (const DraftOutcome& each : catalog.history) note(each.number, each.content, each.kind, each.held);
+
+  std::multimap<uint64_t, const UsedKey*> latest;
+  const uint64_t model_hash = ModelHash(version.model);
+  for (const UsedKey& key : catalog.used_keys) {
+    const uint64_t number = held.contains(key.number) ? promotions[held.at(key.number)] : key.number;
+    if (count == 0 || key.model_hash != model_hash || key.model_dropped || key.input.value_or(0) == 0 ||
+        number < key.number || number > version.number)
+      continue;
+    latest.emplace_hint(latest.end(), number, &key);
+    if (latest.size() > count) latest.erase(latest.begin());
   }
   CarriedKeys carried{.forgotten_ns = catalog.Model(version.model).forgotten_ns};
-  const uint64_t model_hash = ModelHash(version.model);
-  for (const UsedKey& key : catalog.used_keys | std::views::reverse) {
-    if (carried.keys.size() == count) break;
-    if (key.model_hash == model_hash && !key.model_dropped && key.number <= version.number &&
-        key.input.value_or(0) != 0 && !held.contains(key.number))
-      carried.keys.push_back(key);
-  }
-  std::ranges::reverse(carried.keys);
+  for (const auto& [number, key] : latest) carried.keys.emplace_back(*key).number = number;
   return carried;
 }
 

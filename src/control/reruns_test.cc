@@ -163,6 +163,12 @@ TEST_F(CopysRerunsTest, OnlyKeysThatBroughtRowsIntoServiceAreCarried) {
   ASSERT_TRUE(cluster_.Publish(TestCluster::Rollback(NewKey(), last - 1)).ok());
   const auto number_is = [](uint64_t number) { return testing::Field(&UsedKey::number, number); };
   EXPECT_THAT(Carried(2).keys, testing::ElementsAre(number_is(last - 1), number_is(last)));
+
+  BeginDraft promotion = TestCluster::Rollback(NewKey(), last + 1);
+  promotion.kind = DraftKind::kPromotion;
+  promotion.base = Current();
+  ASSERT_TRUE(cluster_.Publish(promotion).ok());
+  EXPECT_THAT(Carried(2).keys, testing::ElementsAre(number_is(last), number_is(Current())));
 }
 
 TEST_F(RerunsTest, TheSameRowsMayBeSavedAgainOrComeFromMemory) {
