@@ -67,3 +67,16 @@ Erasing a million IDs that all had rows took 1.6, 1.6 and 3.6 s, and 3 million m
 
 `--replay-since N` uses the same last step of a seal. Keeping the deltas themselves would need a log that compaction leaves alone, and that repairs copy. So each node takes the difference between N and the current version, as it does for a peer, and adds it as a layer.
 That needs N to be retained. It also differs from a log in one way: a row that is again as it was in N, or absent from both, is left to the rebuild.
+
+## Full disks
+
+The outside checker, with sick disks and erasures together, broke two promises. No row was wrong.
+
+- **An erasure never ended.** A node that could not write a page went on reporting its copy as under way, so the commit waited for an hour's limit, and every later draft behind it. It now reports the write's failure, which aborts the draft as a failed seal does.
+- **A rollback failed,** if its version had rows that were erased since. The room that a node keeps was only for records, and the layer of deletes is a segment.
+
+| Option for the rollback | Verdict |
+|---|---|
+| Keep the deletes in the list of copies | A change of format, and a million IDs would be rewritten with it. Not built. |
+| Let any seal take the room | Deltas would use it up, and then no record could be written. Not built. |
+| **Lend the room to a rollback's seal, and size it for the list** | **Chosen.** It costs 16 bytes of disk for each erased ID, on every node. A segment is refused if too little would be left for the records, so two rollbacks that delete the whole list fit, or dozens of small ones. |

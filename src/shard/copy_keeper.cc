@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "shard/guarded_disk.h"
 #include "shard/shard_metrics.h"
 #include "shard/store_values.h"
 
@@ -352,12 +353,12 @@ bool CopyKeeper::AwaitsErasedIds(const Duty& duty) const {
 void CopyKeeper::Pursue(const Duty& duty, Effort& effort, bool may_fetch) {
   if (effort.sealing || AwaitsErasedIds(duty)) return;
   if (!effort.seal_failed) {
-    if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(duty.key, *spec, effort);
-    if (const std::optional<SealSpec> spec = PlanHeadStart(duty)) return Seal(duty.key, *spec, effort);
+    if (const std::optional<SealSpec> spec = PlanSeal(duty)) return Seal(duty, *spec, effort);
+    if (const std::optional<SealSpec> spec = PlanHeadStart(duty)) return Seal(duty, *spec, effort);
   }
   if (const std::optional<SealSpec> spec = effort.twin_tried ? std::nullopt : PlanTwin(duty)) {
     effort.twin_tried = true;
-    return Seal(duty.key, *spec, effort);
+    return Seal(duty, *spec, effort);
   }
   const bool follows = effort.draft && intake_.IsFollowing({*effort.draft, duty.key.shard});
   if (may_fetch && !follows && effort.fetch == nullptr && context_.host.Now() >= effort.retry_at &&
@@ -435,13 +436,16 @@ std::vector<Uid> CopyKeeper::SameDraftsCopies(const CopyKey& key) const {
   return versions;
 }
 
-void CopyKeeper::Seal(const CopyKey& key, const SealSpec& spec, Effort& effort) {
+void CopyKeeper::Seal(const Duty& duty, const SealSpec& spec, Effort& effort) {
+  const CopyKey& key = duty.key;
   if (effort.fetch != nullptr) effort.fetch->Cancel();
   effort.sealing = true;
   effort.is_head_start = spec.key != key;
+  const bool is_rollback = duty.draft != nullptr && duty.draft->kind == DraftKind::kRollback;
   context_.host.Compute(
       Lane::kStore,
-      [&store = store_, spec] {
+      [&store = store_, spec, is_rollback] {
+        const GuardedDisk::LendRoom lending(is_rollback);
         Result<CopyHandle> copy = store.Seal(spec);
         return std::tuple(std::move(copy), CountPatchedRows(store, spec), store.LeftOutOf(spec.key));
       },
@@ -629,15 +633,18 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
     const bool busy = effort.sealing || AwaitsErasedIds(duty) ||
                       (effort.fetch != nullptr && effort.fetch->transferring()) ||
                       (duty.draft != nullptr && intake_.IsGettingParts({duty.draft->id, duty.key.shard}));
-    report.error = effort.failure;
-    report.is_disk_failure = IsDiskFailure(effort.failure);
+    const Status failure = effort.failure.ok() && duty.draft != nullptr
+                               ? link_.erased().FailureFor(*duty.draft)
+                               : effort.failure;
+    report.error = failure;
+    report.is_disk_failure = IsDiskFailure(failure);
     const ShardProgress& progress = progress_.at(effort.shard);
     report.short_of_space_for = busy ? Duration() : progress.short_of_space_for();
     report.progress = progress.count();
     report.is_outrun = progress.is_outrun();
     const auto aside = unserved_.copies.find(duty.key);
     const bool may_be_on_disk = aside != unserved_.copies.end() ? !aside->second.rejected : unserved_.unread;
-    if (!effort.failure.ok()) {
+    if (!failure.ok()) {
       report.state = CopyState::kFailed;
     } else if (!busy && may_be_on_disk && duty.draft == nullptr) {
       report.state = CopyState::kFailed;
@@ -645,7 +652,7 @@ CopyReport CopyKeeper::ReportOn(const Duty& duty) const {
     } else if (!busy) {
       report.state = CopyState::kLacking;
     }
-    if (effort.failure.ok() && AwaitsLongRepair(duty))
+    if (failure.ok() && AwaitsLongRepair(duty))
       report.error =
           Error(Code::kUnavailable, "it is still fetching shard ", duty.key.shard, " from its peers");
   }

@@ -131,7 +131,7 @@ class CopyKeeper {
   std::optional<SealSpec> PlanHeadStart(const Duty& duty);
   std::optional<SealSpec> PlanTwin(const Duty& duty) const;
   std::vector<Uid> SameDraftsCopies(const CopyKey& key) const;
-  void Seal(const CopyKey& key, const SealSpec& spec, Effort& effort);
+  void Seal(const Duty& duty, const SealSpec& spec, Effort& effort);
   void OnSealed(const CopyKey& key, const Result<CopyHandle>& copy);
 
   bool HasTransferSlot(const Effort& wanted) const;

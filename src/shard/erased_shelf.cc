@@ -37,6 +37,13 @@ bool ErasedShelf::HasAllFor(const DraftRecord& draft) const {
   return std::ranges::all_of(ErasedPagesOf(draft), [&](uint64_t page) { return pages_.contains(page); });
 }
 
+Status ErasedShelf::FailureFor(const DraftRecord& draft) const {
+  for (const uint64_t page : ErasedPagesOf(draft)) {
+    if (unwritten_.contains(page) && !pages_.contains(page)) return unwritten_.at(page);
+  }
+  return {};
+}
+
 Result<ErasuresReply> ErasedShelf::Answer(const GetErasures& request) const {
   const Catalog& catalog = catalogs_.known();
   const VersionRecord* version = catalog.FindVersion(request.version);
@@ -99,11 +106,12 @@ void ErasedShelf::Step(Work work) {
 ErasedShelf::Outcome ErasedShelf::Perform(Env& env, const Work& work) {
   Outcome outcome;
   for (const ErasedPageHandle& page : work.to_write) {
-    if (WritePage(env, *page).ok()) {
+    if (const Status written = WritePage(env, *page); written.ok()) {
       outcome.stored[page->checksum()] = page;
     } else {
       // It may be readable, and yet not durable.
       std::ignore = env.Remove(FileOf(page->checksum()));
+      outcome.unwritten[page->checksum()] = written;
       outcome.failed = true;
     }
   }
@@ -133,6 +141,7 @@ ErasedShelf::Outcome ErasedShelf::Perform(Env& env, const Work& work) {
 
 void ErasedShelf::Absorb(const Work& work, Outcome outcome) {
   if (outcome.files) files_ = std::move(outcome.files);
+  if (!work.to_write.empty()) unwritten_ = std::move(outcome.unwritten);
   if (!work.to_read.empty()) reads_fail_ = outcome.failed;
   for (const uint64_t checksum : work.to_read) to_check_.erase(checksum);
   for (const uint64_t checksum : work.to_remove) pages_.erase(checksum);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -25,6 +26,8 @@ class ErasedShelf {
   // Each is synced to the disk.
   const ErasedPages& pages() const { return pages_; }
   bool HasAllFor(const DraftRecord& draft) const;
+  // Why the last try to write one of its pages failed, or ok.
+  Status FailureFor(const DraftRecord& draft) const;
   Result<ErasuresReply> Answer(const GetErasures& request) const;
 
   // Without the pages, which TakeAsked gives. Nothing while the catalog names none, or the folder is unread.
@@ -50,6 +53,7 @@ class ErasedShelf {
     std::optional<std::set<uint64_t>> files;
     ErasedPages stored;
     std::set<uint64_t> damaged;
+    std::map<uint64_t, Status> unwritten;
     bool failed = false;
   };
 
@@ -63,6 +67,7 @@ class ErasedShelf {
   std::function<void()> on_change_;
   std::optional<std::set<uint64_t>> files_;  // their checksums; unknown until they have been listed
   ErasedPages pages_;
+  std::map<uint64_t, Status> unwritten_;  // of the last pages that it tried to write
   std::set<uint64_t> to_check_;
   std::vector<ErasedPage> asked_;
   bool busy_ = false;

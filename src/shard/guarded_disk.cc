@@ -18,6 +18,11 @@ constexpr uint64_t kRoomFactor = 4;
 // XFS creates no file unless it has room for new inodes, and for every tree to split.
 constexpr uint64_t kRoomToCreateBytes = uint64_t{1} << 20;
 
+// For the blocks and indexes of some segments of deletes.
+constexpr uint64_t kRoomForSegmentsBytes = uint64_t{64} << 10;
+
+constinit thread_local bool lends_room = false;
+
 // A file system cannot compress it away.
 std::string Noise(uint64_t block) {
   std::array<uint64_t, kBlockBytes / sizeof(uint64_t)> words{};
@@ -26,6 +31,10 @@ std::string Noise(uint64_t block) {
 }
 
 }  // namespace
+
+GuardedDisk::LendRoom::LendRoom(bool lends) { lends_room = lends; }
+
+GuardedDisk::LendRoom::~LendRoom() { lends_room = false; }
 
 template <class Call>
 Status GuardedDisk::Watch(Call call) {
@@ -79,17 +88,23 @@ class GuardedDisk::RecordFile final : public WritableFile {
   void BypassCache() override {}
   Status Append(std::span<const ByteSpan> pieces) override {
     for (const ByteSpan piece : pieces) content_ += AsText(piece);
+    is_synced_ = false;
     return {};
   }
   Status Flush() override { return Sync(); }
   Status Sync() override {
-    return disk_.Watch([&] { return disk_.WriteRecord(name_, content_); });
+    if (is_synced_) return {};
+    const auto write = ParseSegmentFileName(name_) ? &GuardedDisk::WriteDeletes : &GuardedDisk::WriteRecord;
+    SHEAF_TRY(disk_.Watch([&] { return (disk_.*write)(name_, content_); }));
+    is_synced_ = true;
+    return {};
   }
 
  private:
   GuardedDisk& disk_;
   std::string name_;
   std::string content_;
+  bool is_synced_ = false;
 };
 
 class GuardedDisk::Reader final : public ReadableFile {
@@ -134,7 +149,7 @@ Status GuardedDisk::MayChange() const {
 Result<std::unique_ptr<WritableFile>> GuardedDisk::Create(const std::string& name) {
   SHEAF_TRY(MayChange());
   std::unique_ptr<WritableFile> file;
-  if (name.ends_with(".new")) {
+  if (name.ends_with(".new") || (lends_room && ParseSegmentFileName(name))) {
     file = std::make_unique<RecordFile>(*this, name);
     return file;
   }
@@ -182,12 +197,34 @@ Status GuardedDisk::WriteRecord(const std::string& name, std::string_view conten
   record_bytes_[name] = content.size() + kBlockBytes;
   if (status.code() == Code::kNoSpace) {
     const std::lock_guard no_rows(rows_mutex_);
-    if (!env_.Remove(kRoomFileName).ok()) return status;
-    room_is_short_ = true;
-    room_bytes_ = 0;
+    if (!GiveUpRoom()) return status;
     status = WriteFile(name, content, /*sync=*/true);
   }
   return status.ok() && room_is_short_ ? CheckRoomKeepsInode(name) : status;
+}
+
+Status GuardedDisk::WriteDeletes(const std::string& name, std::string_view content) {
+  const std::lock_guard lock(room_mutex_);
+  FillRoom();
+  Status status = WriteFile(name, content, /*sync=*/true);
+  const uint64_t needed = content.size() + kRoomToCreateBytes + (2 * BytesOfRecords());
+  // With no inode to spare, the segment would keep the room's.
+  if (status.code() != Code::kNoSpace || room_bytes_ < needed || !env_.Open(name).ok()) return status;
+  const std::lock_guard no_rows(rows_mutex_);
+  return GiveUpRoom() ? WriteFile(name, content, /*sync=*/true) : status;
+}
+
+bool GuardedDisk::GiveUpRoom() {
+  if (!env_.Remove(kRoomFileName).ok()) return false;
+  room_is_short_ = true;
+  room_bytes_ = 0;
+  return true;
+}
+
+uint64_t GuardedDisk::BytesOfRecords() const {
+  uint64_t records = 0;
+  for (const auto& [name, bytes] : record_bytes_) records += bytes;
+  return records;
 }
 
 // A record that replaces no file frees no inode. So it may not have the last, or no other could be written.
@@ -203,18 +240,23 @@ Status GuardedDisk::CheckRoomKeepsInode(const std::string& staged) {
   return created;
 }
 
-// What fits is kept, even if that is not all. Each later record tries again.
 void GuardedDisk::KeepRoom() {
   const std::lock_guard lock(room_mutex_);
+  FillRoom();
+}
+
+// What fits is kept, even if that is not all. Each later record tries again.
+void GuardedDisk::FillRoom() {
   if (!room_bytes_) {
     const Result<std::unique_ptr<ReadableFile>> found = env_.Open(kRoomFileName);
     const Result<uint64_t> size = found.ok() ? (*found)->Size() : found.status();
     room_bytes_ = wanted_room_bytes_ = size.ok() ? *size : 0;
   }
-  uint64_t records = 0;
-  for (const auto& [name, bytes] : record_bytes_) records += bytes;
-  if (wanted_room_bytes_ < kRoomToCreateBytes + (kLeastRoomFactor * records))
-    wanted_room_bytes_ = kRoomToCreateBytes + (kRoomFactor * records);
+  const uint64_t records = BytesOfRecords();
+  const uint64_t erased = erased_ids_;
+  const uint64_t deletes = erased == 0 ? 0 : kRoomForSegmentsBytes + (erased * sizeof(uint64_t));
+  if (wanted_room_bytes_ < kRoomToCreateBytes + (kLeastRoomFactor * records) + deletes)
+    wanted_room_bytes_ = kRoomToCreateBytes + (kRoomFactor * records) + (2 * deletes);
   if (*room_bytes_ >= wanted_room_bytes_) return;
   const Result<std::unique_ptr<WritableFile>> file = env_.Create(kRoomFileName);
   Status status = file.status();

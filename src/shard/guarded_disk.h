@@ -23,7 +23,20 @@ class GuardedDisk final : public Env {
   static constexpr const char* kRoomFileName = "witness-room";
   static constexpr const char* kProbeFileName = "probe";
 
+  // A rollback also writes a segment, if it must leave erased rows out. While this lives and `lends`, the
+  // room gives way to the calling thread's segments, as long as that leaves enough for the records.
+  class LendRoom {
+   public:
+    explicit LendRoom(bool lends);
+    LendRoom(const LendRoom&) = delete;
+    LendRoom& operator=(const LendRoom&) = delete;
+    ~LendRoom();
+  };
+
   explicit GuardedDisk(Env& env) : env_(env) {}
+
+  // From the next record on, the room also holds the deletes of so many IDs.
+  void set_erased_ids(uint64_t count) { erased_ids_ = count; }
 
   Result<std::unique_ptr<WritableFile>> Create(const std::string& name) override;
   Result<std::unique_ptr<ReadableFile>> Open(const std::string& name) override;
@@ -59,11 +72,17 @@ class GuardedDisk final : public Env {
   Status ReadProbe(bool from_disk);
   Status WriteFile(const std::string& name, std::string_view content, bool sync);
   Status WriteRecord(const std::string& name, std::string_view content);
+  Status WriteDeletes(const std::string& name, std::string_view content);
   Status CheckRoomKeepsInode(const std::string& staged);
   void KeepRoom();
+  // These need room_mutex_.
+  void FillRoom();
+  bool GiveUpRoom();
+  uint64_t BytesOfRecords() const;
 
   Env& env_;
   std::atomic<bool> read_only_ = false;
+  std::atomic<uint64_t> erased_ids_ = 0;
 
   mutable std::mutex mutex_;  // guards the next three, and is not held while the disk works
   Status failure_;

@@ -64,6 +64,21 @@ TEST_F(FullDiskTest, RowsGetNoneOfTheRoomThatARecordHasBorrowed) {
   EXPECT_TRUE(append().ok());
 }
 
+TEST_F(FullDiskTest, ARollbacksDeletesTakeSomeOfTheRoomButLeaveEnoughForTheRecords) {
+  constexpr size_t kIds = 100'000;
+  disk_.set_erased_ids(kIds);
+  ASSERT_TRUE(WriteCheckedFile(disk_, "list", "second").ok());
+  folder_.SetCapacity(folder_.TotalBytes());
+  const std::string deletes(kIds * sizeof(uint64_t), 'd');
+  for (const uint64_t segment : {1, 2, 3}) {
+    const GuardedDisk::LendRoom lending(true);
+    const std::unique_ptr<WritableFile> file = *disk_.Create(SegmentFileName(segment));
+    ASSERT_TRUE(file->Append(std::array{AsBytes(deletes)}).ok());
+    EXPECT_EQ(file->Sync().ok(), segment < 3);
+    EXPECT_TRUE(WriteCheckedFile(disk_, "list", "later").ok());
+  }
+}
+
 TEST_F(FullDiskTest, TheRoomsInodeGoesOnlyToARecordThatGivesOneBack) {
   folder_.SetMostFiles(folder_.List()->size());
   EXPECT_TRUE(IsDiskFailure(WriteCheckedFile(disk_, "log", "a new name")));

@@ -414,6 +414,9 @@ void NodeAgent::OnDamage(const Damage& damage) {
 void NodeAgent::Reconcile() {
   link_.Nudge();
   if (load_begun_ && !catalogs_.foreign()) erased_.Load();
+  uint64_t erased_ids = 0;
+  for (const auto& [checksum, page] : erased_.pages()) erased_ids += page->ids.size();
+  env_.set_erased_ids(erased_ids);
   if (half_loaded_ != nullptr && !catalogs_.foreign()) ServeWhileLoading();
   if (holdings_ == nullptr || catalogs_.foreign()) return Declare();
   Holdings& holdings = *holdings_;

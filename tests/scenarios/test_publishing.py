@@ -1,5 +1,6 @@
 """Publishes that are cancelled, repeated, too large or malformed."""
 
+import contextlib
 import os
 import subprocess
 import time
@@ -229,6 +230,27 @@ def test_a_full_disk_refuses_the_publish_and_harms_nothing(small_disks: Cluster)
     second = {"t": new_rows(range(1000))}
     assert cluster.publish(second) == 2
     cluster.assert_serves(2, second)
+
+
+def test_with_full_disks_an_erasure_fails_and_a_rollback_leaves_erased_rows_out(small_disks: Cluster) -> None:
+    cluster, kept, gone = small_disks, new_rows([0]), range(1, 3000)
+    first = cluster.publish({"t": kept | new_rows(gone)})
+    cluster.ask("pin", "--version", first).json()
+    cluster.ask("erase", f"t={','.join(map(str, gone))}").json()
+
+    def fill_disks() -> None:
+        for name in replicas(0):
+            with contextlib.suppress(OSError), (cluster.data(name) / "other").open("ab", buffering=0) as file:
+                while file.write(bytes(4096)):
+                    pass
+
+    fill_disks()
+    assert_refused(cluster.ask("erase", f"t={','.join(map(str, range(10_000, 20_000)))}"), "no_space")
+    for _ in range(2):
+        fill_disks()
+        cluster.assert_serves(
+            cluster.ask("rollback", "--to", first).json()["version"], {"t": kept}, gone=gone[:9]
+        )
 
 
 def test_of_eight_parts_none_may_be_absent_or_truncated_but_one_may_be_empty(cluster: Cluster) -> None:
