@@ -18,9 +18,9 @@
 namespace sheaf {
 namespace {
 
-// 3% of a core that another thread wants whole. More holds up reads where many nodes share a core, and the
+// 1.4% of a core that another thread wants whole. More holds up reads where many nodes share a core, and the
 // idle class starves (journal/loading-priority.md).
-constexpr int kLoadingNiceness = 15;
+constexpr int kLoadingNiceness = 19;
 // Every commit waits for a catalog's write. This is the least at which a short turn ranks behind a usual one.
 constexpr int kCatalogNiceness = 10;
 
