@@ -164,7 +164,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | [repair-by-rows](repair-by-rows.md) | 2027-01-05 | Nodes fetch the rows that they lack, with no orders. | `src/shard/copy_fetch.h` | Stands |
 | [cost-of-a-publish](cost-of-a-publish.md) | 2027-01-05 | Uploaded rows go straight to their slots. | `src/store/staged_table.h` | Stands |
 | [shard-node-threads](shard-node-threads.md) | 2027-01-05 | The agent never touches rows or the disk. | `src/shard/node_host.h` | Stands, with [other priorities](loading-priority.md) |
-| [loading-priority](loading-priority.md) | 2027-01-05 | Loading gets a small, guaranteed share of a busy core. | `src/shard/shard_server.h` | Its last section stands |
+| [loading-priority](loading-priority.md) | 2027-01-05 | Loading gets a small, guaranteed share of a busy core. | `src/shard/shard_server.h` | Its last two sections stand |
 | [cpu-quotas](cpu-quotas.md) | 2027-01-09 | Background work rests before it spends a CPU quota. | `src/base/cpu_pace.h` | Stands |
 | [index-layout](index-layout.md) | 2027-01-05 | A table was one array under a perfect hash. | Gone | Replaced by [pages](paged-layout.md) |
 | [gather-limits](gather-limits.md) | 2027-01-05 | The gather is a rolling pipeline of prefetches. | `src/store/gather.h` | Measured on [the old layout](index-layout.md) |

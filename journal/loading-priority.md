@@ -138,3 +138,29 @@ guarantee, and the short turns are the pacing.
 
 The serving thread also stopped sharing the agent's queue with the loaders for views. It answers from a snapshot that the agent
 publishes, and hands over only a request that has to wait or be refused.
+
+## Nice 19
+
+2027-01-10. The tool is `take_turns.py` in `experiments/tuning`.
+
+Once [a router's pause was cheap](a-router-that-rests.md), `kestrel` at 60 x 3 missed 0.01 to 0.15% of lookups in calm seconds, and 1 to 2% in publishes. A profile showed latency rising exactly while loaders filled the nodes' cores.
+Fourteen nodes share each core there, so their loaders together weigh half as much as a serving thread.
+
+[An earlier trial](why-cut-overs-were-late.md#priorities-are-not-the-cause) had found that the class made no difference. It ran where a fresh huge page stops the processor for 3.3 ms, whatever the class. Such faults were 72% of the loaders' time there today.
+On a Zen 3 machine whose memory had been touched, they were not among the loaders' first five functions.
+
+There the loaders' class changed every 0.13 s, through one run of 30 s with all four publishes, at 11,550 requests/s with TLS and nothing held back:
+
+| Loaders | % missed in publishes | While the nodes' cores were over 85% busy: % missed; p90, ms |
+|---|---|---|
+| Nice 15 | 5.4 | 8.7; 11.6 |
+| **Nice 19** | 3.1 | 5.1; 10.5 |
+| Idle | 2.3 | 2.6; 9.2 |
+| Idle, and serving threads in `SCHED_BATCH` | 1.6 | 2.3; 8.9 |
+
+The other run of that kind, and two full runs, were void: the host withheld 2 to 3 cores. With idle loaders, one full run at 12,100 had 99.04% on time and 98.3% in its worst cut-over, and the rebuild took 14 s.
+With nice 15, one at 11,000 had 99.56 and 98.8%, with 8 cores for rankers in place of 9.
+
+So the idle class may be worth a tenth of the rate, and nice 19 half of that. The idle class still starves beside any busy program, and so it stays out.
+Nice 19 has a price too: beside one, a loader gets 1.4% of the core where it got 3.4. I did not time a publish in that case again.
+Loaders that sleep when they see the serving threads wait could have both. They were not built.

@@ -55,7 +55,7 @@ We changed the nodes' threads every 0.2 s, in random order, through eleven delta
 | Serving threads in turns of 0.3 ms | 3.9 | 10.3 |
 | Serving threads that preempt nobody | 4.2 | 10.9 |
 
-Even the idle class gains nothing, so all stay. The first eight deltas were 99.5 to 99.97% on time.
+Even the idle class gains nothing, so all stay. ([That holds only where fresh memory is slow](loading-priority.md#nice-19).) The first eight deltas were 99.5 to 99.97% on time.
 From the ninth on, rankers too were slow on their own cores, and the tenth took 24 s. All nodes were due to compact about then, but that run had no profile. **It was not traced.**
 
 ## Less work
