@@ -15,6 +15,6 @@ answers which it has read together in an order of its own.
 **What failed.** The first form asked for the receipt only when the connection next wrote, so a quiet caller's newer answer waited for ever. The tester's script and every older test passed, since their callers
 always sent something. `GrpcServiceTest.ANewerAnswerWaitsUntilTheCallerHasAcknowledgedTheOlderOnes` hung, and I first blamed the test.
 
-**Still open.** The receipt shows what the library has read, and nothing shows what the program has taken. Such a caller must compare versions on arrival. `tests/bugs/test_grpc_goes_back.py` at first ran the race, and often passed by chance. It now holds one answer in the library's parsing, and fails every time.
+**Still open.** The receipt shows what the library has read, and nothing shows what the program has taken. Such a caller must compare versions on arrival. `tests/bugs/test_grpc_goes_back.py` at first ran the race, as `1db5e176` still has it, and often passed by chance. It now holds one answer in the library's parsing, and fails every time.
 
 **No further attempt can work.** In that test the router gets the same frames as from a caller whose program took the older answer at once. Only a later call's `min_version` tells them apart, and a caller that awaits the newer answer sends none.
