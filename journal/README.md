@@ -88,6 +88,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | [overload-rules](overload-rules.md) | 2027-01-10 | Readers send the share that servers ask for, bound what they have in flight, and hedge away from no busy server. | `src/flight/pacing.h` | Stands, with [another window](holding-back-while-it-helps.md) |
 | [holding-back-while-it-helps](holding-back-while-it-helps.md) | 2027-01-10 | A reader bounds its lookups only once all are late, and judges servers by when their replies arrived. | `src/flight/pacing.cc` | Revised by [defences-near-the-peak](defences-near-the-peak.md) |
 | [defences-near-the-peak](defences-near-the-peak.md) | 2027-01-10 | A short queue is no reason to spread, refuse, detour or hedge. Readers heed shares only while they lose lookups. | `src/flight/pacing.cc` | Stands |
+| [overloaded-rankers](overloaded-rankers.md) | 2027-01-10 | A window opens once a third of the flights keep missing, and spares no lookups that miss too. A busy client merges sooner. | `src/flight/pacing.cc` | Stands |
 | [few-large-nodes](few-large-nodes.md) | 2027-01-08 | Queues put hedges off, and readers leave a crowded replica by chance. | `src/flight/contacts.h` | **0.3.0:** revised by [overload-rules](overload-rules.md) |
 | [replica-choice-and-hedging](replica-choice-and-hedging.md) | 2027-01-05 | One replica for each reader, with hedges and steering. | Gone | Rules replaced by [the read policy](read-policy.md) |
 | [overload](overload.md) | 2027-01-05 | The limit on work in flight adapts. | Gone | **0.3.0:** replaced by [overload-rules](overload-rules.md) |
@@ -305,6 +306,7 @@ These decide nothing. [Performance](../docs/reference/performance.md) has the cu
 | [where-the-time-goes](where-the-time-goes.md) | 2027-01-10 | The first table: phases, tails and CPU at full size and on one machine, beside the limits |
 | [where-the-time-goes-in-flights](where-the-time-goes-in-flights.md) | 2027-01-10 | Flights beside the old engine, 0.2.0, Valkey and the limits. They lose to the old engine in full runs and spikes. |
 | [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | 2027-01-10 | Full runs with TLS pass at 1.3 times Valkey's best rate, and a router's pause sets the limit. |
+| [overload-on-one-machine](overload-on-one-machine.md) | 2027-01-10 | Spikes give a plateau. A lost zone, restarted routers and a crowd of 2,500 still miss 99%. |
 | [figures-at-0.2.0](figures-at-0.2.0.md), [earlier-scaling](earlier-scaling.md) | 2027-01-10 | That release's figures, for one machine and for many |
 | [earlier-releases](earlier-releases.md) | 2027-01-10 | The changes and upgrade steps up to 0.2.0 |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |

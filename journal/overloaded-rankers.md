@@ -41,7 +41,7 @@ Net losses take a silence or a stall for overload. The cluster with a quarter al
 | 60 x 3, 150 rankers on 10 cores; in two sittings | Highest goodput below twice the peak | 34,000 to 36,000 | 68,000 to 72,000 |
 |---|---|---|---|
 | As it was | 18,554 at 20,000 | 16,612 | 7,083 |
-| Now | 17,949 at 18,000, the highest tried | 18,340 | 20,072 |
+| With (a), (b) and (c) | 17,949 at 18,000, the highest tried | 18,340 | 20,072 |
 
 A window does nothing before a third of the flights have missed for 400 ms, so it costs a calm run nothing. The six simulated fleets kept 93 to 104% through their spikes.
 
@@ -80,6 +80,16 @@ It is no loss against 0.2.0, whose 6,108 had the benchmark's own choice of cores
 | All go round while a router is late | 80.3 |
 
 Going round moves the burst to the rankers and nodes, where it costs more. None was kept. [A router that rests](a-router-that-rests.md) came later.
+
+## Parts that were taken too soon
+
+The outside checker found lookups with `allow_partial` that ended in part though a server had the rows. There were three causes, each with a scripted test in `call_test.cc`.
+
+| Cause | Now |
+|---|---|
+| A router's part ended the wait for a replica or router in its first dial. | The call waits for it, for half of its time and 1.5 s at most. |
+| A router that had lost a shard sent its part just as the call gave up. | Half-way there, the reader tries the shards itself. |
+| A sound router that ran out of a hasty lookup's time was not asked for 250 ms. Of 995 patient lookups beside hasty ones, 528 were in part. | Only a call with about as much time counts. All of 834 were whole. |
 
 ## Wrong guesses
 
