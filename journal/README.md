@@ -103,6 +103,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [a-short-grace](a-short-grace.md) | 2027-01-10 | A small delta has a short grace, in which each client follows it at its own moment. | `src/control/grace.h`, `src/hot/cache_upkeep.h`, `src/writer/sender.h` | Stands |
+| [lighter-versions](lighter-versions.md) | 2027-01-10 | A delta notes what it displaced, sweeps read less and take turns, and `online` is measured. | `src/store/snapshot.h`, `src/store/layer_reader.h` | **0.3.0:** stands |
 | [why-cut-overs-were-late](why-cut-overs-were-late.md) | 2027-01-10 | The loaders were innocent: a pause that lasted too long, and routers that asked every node what had changed. | `src/hot/change_book.h`, `src/cluster/process_lock.h` | Stands |
 | [telling-caches-what-changed](telling-caches-what-changed.md) | 2027-01-10 | Nodes compare two versions, routers pass on the changed keys, and a cache shares its other rows. | `src/hot/change_book.h`, `src/cache/cached_rows.h` | Stands |
 | [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | **0.3.0:** stands, with [a shorter grace](a-short-grace.md) for small deltas |

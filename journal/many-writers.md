@@ -60,4 +60,4 @@ With those two changes, a run at a load of 70 left no replica behind, and made 5
 | Controllers | 147 | 263 | 326 | 520 |
 
 **The cost of a version grows with the tables times the retained versions,** here 16,000 and more. A node plans a sweep over all of them after each change (`Sweep::MakePlan`, `FindStates`; `Chain::LinkAt` alone has 9%),
-and a retiring table lists the slots of its relatives to see which rows it may free (`IndexPage::ListSlots`, 9%). No one function is worth mending: each would have to look only at what changed, as would the leader's save. That is open, and in the known issues.
+and a retiring table lists the slots of its relatives to see which rows it may free (`IndexPage::ListSlots`, 9%). No one function is worth mending: each would have to look only at what changed, as would the leader's save. [The nodes' part has since shrunk](lighter-versions.md#five-writers-of-500-tables). The rest is open, and in the known issues.

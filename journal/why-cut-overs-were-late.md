@@ -56,7 +56,7 @@ We changed the nodes' threads every 0.2 s, in random order, through eleven delta
 | Serving threads that preempt nobody | 4.2 | 10.9 |
 
 Even the idle class gains nothing, so all stay. ([That holds only where fresh memory is slow](loading-priority.md#nice-19).) The first eight deltas were 99.5 to 99.97% on time.
-From the ninth on, rankers too were slow on their own cores, and the tenth took 24 s. All nodes were due to compact about then, but that run had no profile. **It was not traced.**
+From the ninth on, rankers too were slow on their own cores, and the tenth took 24 s. All nodes were due to compact about then, but that run had no profile. [A later trace](lighter-versions.md#the-tenth-delta) bore that out.
 
 ## Less work
 
