@@ -279,6 +279,7 @@ The manual lists [what is still open](../docs/reference/known-issues.md).
 | [later-tests-reviewed](later-tests-reviewed.md) | 2027-01-09 | The verdicts on tests that the fixes since `cb1553f8` changed last |
 | [last-tests-reviewed](last-tests-reviewed.md) | 2027-01-10 | The verdicts on tests that changed just before the release |
 | [outside-check-of-0.3.0](outside-check-of-0.3.0.md) | 2027-01-10 | What held and what failed when flights, lanes and online deltas were tried from outside |
+| [recording-0.3.0](recording-0.3.0.md) | 2027-01-10 | An outside record with every client and both layouts, and the long checks before release 0.3.0 |
 | [changes-reviewed-for-0.3.0](changes-reviewed-for-0.3.0.md) | 2027-01-10 | The verdicts on tests that changed since 0.2.0, and what got past its fixes for wrong answers |
 | [second-pass-tests-reviewed](second-pass-tests-reviewed.md) | 2027-01-09 | The tests that became weaker after `50b1e735`, and which were restored |
 | [suspected-outages](suspected-outages.md) | 2027-01-07 | Outages that were suspected, and what came of each |
