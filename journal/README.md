@@ -103,7 +103,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | Entry | Date | Decision | Code | Today |
 |---|---|---|---|---|
 | [a-short-grace](a-short-grace.md) | 2027-01-10 | A small delta has a short grace, in which each client follows it at its own moment. | `src/control/grace.h`, `src/hot/cache_upkeep.h`, `src/writer/sender.h` | Stands |
-| [lighter-versions](lighter-versions.md) | 2027-01-10 | A delta notes what it displaced, sweeps read less and take turns, and `online` is measured. | `src/store/snapshot.h`, `src/store/layer_reader.h` | **0.3.0:** stands |
+| [lighter-versions](lighter-versions.md) | 2027-01-10 | A delta notes what it displaced, sweeps read less and take turns, and `online` is measured. | `src/store/snapshot.h`, `src/store/layer_reader.h` | Stands |
 | [why-cut-overs-were-late](why-cut-overs-were-late.md) | 2027-01-10 | The loaders were innocent: a pause that lasted too long, and routers that asked every node what had changed. | `src/hot/change_book.h`, `src/cluster/process_lock.h` | Stands |
 | [telling-caches-what-changed](telling-caches-what-changed.md) | 2027-01-10 | Nodes compare two versions, routers pass on the changed keys, and a cache shares its other rows. | `src/hot/change_book.h`, `src/cache/cached_rows.h` | Stands |
 | [one-moment-for-a-cut-over](one-moment-for-a-cut-over.md) | 2027-01-08 | The leader names the moment at which all readers switch. | `src/model/cut_over.h` | **0.3.0:** stands, with [a shorter grace](a-short-grace.md) for small deltas |
@@ -122,7 +122,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 |---|---|---|---|---|
 | [whole-lanes](whole-lanes.md) | 2027-01-10 | Every lane may hold every table, and a reader has a home lane and one other. | `src/flight/lane_preference.h` | Stands |
 | [whole-lanes-on-separate-machines](whole-lanes-on-separate-machines.md) | 2027-01-10 | Whole lanes carry 250,000 requests/s at 100 ms, and 180 x 3 misses its aim. Readers remember stragglers, and the hedges' budget stays. | `bench/machines` | Open |
-| [last-runs-on-separate-machines](last-runs-on-separate-machines.md) | 2027-01-10 | A stall is no queue, and a follower tries other sources. Hedges stay as they are. | `bench/machines` | |
+| [last-runs-on-separate-machines](last-runs-on-separate-machines.md) | 2027-01-10 | A stall is no queue, and a follower tries other sources. Hedges stay as they are. | `bench/machines` | Stands |
 | [one-upload-for-all-lanes](one-upload-for-all-lanes.md) | 2027-01-10 | Lanes pull a writer's messages from each other, and all bulk copies yield by the link. | `src/shard/draft_follower.h` | Stands |
 | [changing-lanes](changing-lanes.md) | 2027-01-10 | A new lane catches up in rounds beside deltas, and retained versions lose a removed one. | `src/control/lane_change.h` | Stands |
 | [a-new-model-every-day](a-new-model-every-day.md) | 2027-01-09 | A new model takes its predecessor's plan and hot lists, and a first plan has lanes wherever they pay. | `src/control/plan_choice.h` | Stands |

@@ -77,6 +77,10 @@ Each fault lasts 6 s, and each ran once. A pause is 40 ms in every 100, and a de
 In each, the count of lookups was exactly the rankers' own. Through routers, a zone's rankers called only its router, so that is all that they waited for.
 A slow network at the rankers was not drilled.
 
+On release 0.3.0, with most of eight cores idle, it named a delayed node with 73%, a delayed zone with 84%, a pausing router with 84% and starved rankers with 66%.
+A pausing node, which hedges now keep to a p99 of 2.5 ms or less, led the list on all three paths with 42% to 68%. It was the cause on two, and through routers its zone was.
+Three earlier turns shared those cores with much other work, so everything really waited. Six of their 18 drills named the fault, two a group around it, and ten said that the waits were spread.
+
 ## What it costs
 
 | | Cost | Taken by |

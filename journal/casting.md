@@ -119,3 +119,14 @@ The eight cores had a load of about 70, so wall time shows nothing of the aim. I
 
 Later the same cores were idle, and each build ran once more, with ready and cast rows in turns. The six medians of a cast were from 15% below ready rows' to 22% above, and in the old build from 1% below to 16% above. Single publishes took 104 to 373 ms, and differed up to twofold.
 So arrays meet the aim, roughly, and already did: **the second thread has shown no gain in wall time.**
+
+### At release 0.3.0
+
+`times.py` ran three more turns at `-O1`, on eight cores of which other work took half or more. These are the medians of a cast over those of ready rows, for the command and then for arrays.
+
+| | `float16` | `int8_rowwise` | `int4_rowwise` |
+|---|---|---|---|
+| 2,000,000 x 64 | 0.90; 1.04 | 1.30; 1.26 | **1.39**; 1.29 |
+| 4,000,000 x 16 | 0.75; 1.03 | 0.83; 1.15 | **1.34**; **1.55** |
+
+So against rows that were packed beforehand at no cost, 4 bits missed the third in three of four. An optimised build on quiet cores has still not been timed.

@@ -111,6 +111,9 @@ TCP carried 1.03 times the changed rows' bytes, both ways, of which the IDs are 
 
 On eight cores at a load of about 100, a whole copy reached 10% of the link and the lag was 5 s. The source itself then took only 0.65 deltas a second.
 
+Release 0.3.0 ran again at -O1 on eight cores that other work shared, so only roughly. Two whole copies, on tmpfs with two or three cores taken, reached 54% and 60% of the link. So **the 70% rests on the three runs above.**
+With `--rows 400000` at a load of over 200, it followed 30 deltas, one a second, and skipped none: 1.05 s typically, 1.76 s at worst, and 1.03 times the changed bytes.
+
 ## The outside record
 
 `tests/checker/mirrors.py --seed 1 --rounds 60` kills, pauses and cuts off two followers and both clusters, whole or in part, beside deltas, rebuilds, rollbacks and erasures. Its source retires versions after a second.
@@ -121,7 +124,7 @@ Neither run broke a promise, and the copy caught up whenever it was awaited. A r
 | 8 | 446; 205 | 42,880 | 12 | 7 |
 | 24, and the newest while idle | 463; 250 | 43,838 | 1 | 1 |
 
-Seed 2, with 35 faults and 22,348 answers, broke none on the final code either. The two changes were not measured apart. The record has no wiped disk, restore or accepted loss: only unit tests show that a mirror then refuses.
+Seed 2, with 35 faults and 22,348 answers, broke none on the final code either. Nor did seed 3, with 40 faults, 250 versions and 23,350 answers, once retry keys travelled too. The two changes were not measured apart. The record has no wiped disk, restore or accepted loss: only unit tests show that a mirror then refuses.
 
 ## On real pods
 
