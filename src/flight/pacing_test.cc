@@ -1,5 +1,6 @@
 #include "flight/pacing.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace sheaf {
@@ -133,6 +134,19 @@ TEST_F(PacingTest, AStallABurstOrASlowNetworkIsNoOverload) {
   EXPECT_EQ(Admitted(), 1000);
   for (int i = 0; i < 500; ++i) Answer(11ms);
   EXPECT_EQ(Admitted(), 1000);
+}
+
+// It fails once the bug is fixed.
+TEST_F(PacingTest, KnownGapOneReplyFromAServerThatWasPausedRefusesNoPatientLookup) {
+  constexpr Duration kPatience = 3s;
+  MissFor(1s);
+  ASSERT_LT(Admitted(), 1000);
+  ASSERT_EQ(Admitted(kPatience), 1000);
+  pacing_.OnAnswered(now_ - 1ms, kPatience, now_);
+  pacing_.OnAnswered(now_ - kPatience - 700ms, kPatience, now_);
+  Answer(1ms);
+  const int admitted = Admitted(kPatience);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(admitted, 1000), "admitted");
 }
 
 }  // namespace
