@@ -96,3 +96,9 @@ The outside checker found lookups with `allow_partial` that ended in part though
 - That the window's constants were at fault, as in the two entries before. It was hardly being applied.
 - That rankers took their own late answers for timely ones. They knew, and the run of misses was reset.
 - That counting hot IDs held routers up in bursts. It already has a low priority.
+
+## A regression, found from outside
+
+Letting any miss widen the window's reach had a price. Under a window that hasty lookups had opened, one reply to a call of 3 s, from a replica that had been paused, made the client refuse every lookup for 1.3 s. The checker caught it.
+Such a miss is now ignored if a flight that left over 100 ms later has been on time. That leaves the case in which all of a shard's replicas were paused, which is older, and is a known issue.
+The figures of this release were taken before this fix. It acts only on lookups with over four times the time of those that are late.

@@ -83,6 +83,7 @@ void Pacing::OnAnswered(Time sent, Duration time, Time now) {
   const Duration latency = now - sent;
   if (latency >= time) return OnMissed(sent, time, now, /*was_queued=*/false);
   Tally(/*is_lost=*/false, now);
+  answered_sent_at_ = std::max(answered_sent_at_, sent);
   const bool has_window = HasWindow(now);
   const bool are_others_late = has_window || (run_ && now - landed_at_ < tuning::kLongestStep);
   if (are_others_late && time > tuning::kAmpleTime * slow_for_ && 2 * latency < time) return;
@@ -118,6 +119,10 @@ void Pacing::OnAnswered(Time sent, Duration time, Time now) {
 void Pacing::OnMissed(Time sent, Duration time, Time now, bool was_queued) {
   if (sent < moved_at_) return;
   Tally(/*is_lost=*/true, now);
+  // If much later flights have been on time, a patient one was held by a server that had stopped.
+  if (HasWindow(now) && time > tuning::kAmpleTime * slow_for_ &&
+      answered_sent_at_ > sent + tuning::kLongestStep)
+    return;
   const Duration latency = now - sent;
   const Duration since = std::min(now - std::exchange(landed_at_, now), tuning::kLongestStep);
   const bool is_clear = was_queued || 2 * latency > 3 * time;

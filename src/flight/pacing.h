@@ -106,7 +106,8 @@ class Pacing {
   // A round is a slow flight that was sent after the last had come back. A stall makes only one.
   Time round_at_;
   std::optional<Run> run_;
-  Duration slow_for_{};  // the most time with which a flight has missed in this window
+  Time answered_sent_at_;  // the latest flight that was on time
+  Duration slow_for_{};    // the most time with which a flight has missed in this window
   double window_ = 0;
   Time cut_at_ = Time::min();
   Time ends_at_;  // unless it shows that it helps

@@ -136,13 +136,22 @@ TEST_F(PacingTest, AStallABurstOrASlowNetworkIsNoOverload) {
   EXPECT_EQ(Admitted(), 1000);
 }
 
-// It fails once the bug is fixed.
-TEST_F(PacingTest, KnownGapOneReplyFromAServerThatWasPausedRefusesNoPatientLookup) {
+TEST_F(PacingTest, AReplyFromOneServerThatWasPausedRefusesNoPatientLookup) {
   constexpr Duration kPatience = 3s;
   MissFor(1s);
   ASSERT_LT(Admitted(), 1000);
   ASSERT_EQ(Admitted(kPatience), 1000);
   pacing_.OnAnswered(now_ - 1ms, kPatience, now_);
+  pacing_.OnAnswered(now_ - kPatience - 700ms, kPatience, now_);
+  Answer(1ms);
+  EXPECT_EQ(Admitted(kPatience), 1000);
+}
+
+// It fails once the bug is fixed.
+TEST_F(PacingTest, KnownGapNorDoesOneAfterAWholeShardWasPaused) {
+  constexpr Duration kPatience = 3s;
+  MissFor(1s);
+  ASSERT_EQ(Admitted(kPatience), 1000);
   pacing_.OnAnswered(now_ - kPatience - 700ms, kPatience, now_);
   Answer(1ms);
   const int admitted = Admitted(kPatience);
