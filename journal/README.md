@@ -24,7 +24,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | [overload-rules](overload-rules.md) | Why readers, and not servers, refuse lookups |
 | [datagrams-measured](datagrams-measured.md) | Why TCP stayed, though datagrams were built |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | Why memory is spent to save calls |
-| [whole-lanes-on-separate-machines](whole-lanes-on-separate-machines.md) | What happened on 499 machines |
+| [last-runs-on-separate-machines](last-runs-on-separate-machines.md) | What happened on 499 machines |
 | [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | What limits the rate on one machine |
 | [a-fair-benchmark](a-fair-benchmark.md) | How Sheaf is compared with Valkey |
 | [simulation](simulation.md) | How the control plane runs under seeded faults |

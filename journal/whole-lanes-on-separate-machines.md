@@ -2,7 +2,7 @@
 
 2027-01-10. Code: `bench/machines`.
 
-**On 499 machines, 15 whole lanes answered 95.2% of 250,000 requests/s within 100 ms, a point below the prototype.** A delta took 13 s, so no run passes the gate. At 180 x 3, 37,800 is missed by far. The clusters took 894 core-hours.
+**On 499 machines, 15 whole lanes answered 95.2% of 250,000 requests/s within 100 ms, a point below the prototype.** A delta took 13 s, so no run passes the gate. At 180 x 3, 37,800 is missed by far. The clusters took 894 core-hours. [Later runs](last-runs-on-separate-machines.md) repeat these.
 
 ## The questions
 

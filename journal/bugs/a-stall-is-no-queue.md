@@ -53,7 +53,9 @@ Only the last was built. Eleven lanes of one shard ran on 40 machines of two cor
 | The first mend alone | 2.5 | 7.2 | 7.7 | 2.5 | 2.6 |
 | **Both** | 3.0 | 2.9 | 2.7 | 2.6 | 2.4 |
 
-The second was not run alone. In that run a vain trial went on to the next source in turn. A test then showed it leaving a fast source for a slow one, so now it goes back. [The last runs](../last-runs-on-separate-machines.md) have the full size.
+The second was not run alone. In that run a vain trial went on to the next source in turn. A test then showed it leaving a fast source for a slow one, so now it goes back.
+
+**Open.** At full size and under load, [a delta is still late](../last-runs-on-separate-machines.md#the-delta-is-still-late): followers on hosts that withhold half of their time halt for seconds.
 
 **Tests.** `SendPaceTest.AHostThatStallsAgainAndAgainIsNoQueue` and `NodeFollowTest`. My first test of the second mend used real sockets, and passed without it too: the leader parks a copy elsewhere after a few seconds, and commits.
 `KnownGapASenderIsSlowUntilItHasLearnedThatADelayIsNotItsOwn` still stands. Such a sender now starts at under half of its later rate, where it was under a third.
