@@ -49,7 +49,8 @@ def second(s: Sitting) -> None:
 
 
 SPLITS = {
-    "new": "--client-cores 9 --router-cores 2",
+    "new": "--client-cores 8 --router-cores 2",
+    "before": "--client-cores 9 --router-cores 2",
     "old": "--client-cores 9 --router-cores 2",
     "valkey": "--client-cores 5",
 }
@@ -58,13 +59,15 @@ SPLITS = {
 def staircase(s: Sitting, rounds: int) -> dict[str, float]:
     """Full runs whose rate rises after a pass and falls after a failure. Returns the highest passes."""
     speed = 1.5 if s.zen5 else 1
-    rates = {"new": 10500 * speed, "old": 7000 * speed}
-    steps = dict.fromkeys(rates, 1000 * speed)
+    rates = {"new": 11000 * speed, "old": 7000 * speed, "before": 9500 * speed}
+    steps = {"new": 500 * speed, "old": 1000 * speed, "before": 500 * speed}
     last: dict[str, bool] = {}
     best = dict.fromkeys(SPLITS, 0.0)
     for turn in range(rounds):
         s.generate("kestrel", f"kestrel --seed {9201 + turn}")
         for system, rate in rates.items():
+            if system == "before" and turn == rounds - 1:
+                continue
             report = s.full(system, rate, SPLITS[system])
             if report.get("void"):
                 continue
@@ -80,10 +83,11 @@ def staircase(s: Sitting, rounds: int) -> dict[str, float]:
 
 
 def headline(s: Sitting) -> None:
-    best = staircase(s, 6)
+    best = staircase(s, 5)
     s.full("new", best["new"], SPLITS["new"] + " --breakdown", "-breakdown")
     s.full("new", best["new"] / 2, SPLITS["new"], "-half")
     s.name = "curve"
+    del best["before"]
     for system, peak in best.items():
         shares = [0.2, 0.5, 0.7, 0.85, 1, 1.15, 1.3, 1.5, 2, 3, 4][: 9 if system == "valkey" else None]
         rates = ",".join(f"{peak * share:.0f}" for share in shares)
@@ -118,7 +122,7 @@ def sides(s: Sitting) -> None:
     each(55, "--shards 180 --client-cores 8 --router-cores 2", new=4800, old=3000)
     s.name = "busy"
     for system in ("new", "old"):
-        s.climb(system, 12500 * speed, "--client-cores 9 --router-cores 2")
+        s.climb(system, 12500 * speed, "--client-cores 8 --router-cores 2")
     s.generate("heavy-2x3", "heavy --seed 9007 --scale 0.25")
     each(70, FEW, new=6000)
     each(45, "-", valkey=4000)

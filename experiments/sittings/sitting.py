@@ -18,7 +18,13 @@ from typing import Any
 import numpy as np
 
 ROOT = Path(__file__).resolve().parents[2]
-CHECKOUTS = {"new": ROOT, "valkey": ROOT, "old": ROOT.parent / "start", "base": Path("/tmp/baseline")}
+CHECKOUTS = {
+    "new": ROOT,
+    "valkey": ROOT,
+    "old": ROOT.parent / "start",
+    "base": Path("/tmp/baseline"),
+    "before": Path("/tmp/before"),
+}
 STATE, DATA = Path("/tmp/sitting.json"), Path("/var/tmp/workload")
 CORES = os.environ.get("CORES", "0-23")
 PEER = "--backend valkey --calm"
