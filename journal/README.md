@@ -309,6 +309,7 @@ These decide nothing. [Performance](../docs/reference/performance.md) has the cu
 | [where-the-time-goes-in-flights](where-the-time-goes-in-flights.md) | 2027-01-10 | Flights beside the old engine, 0.2.0, Valkey and the limits. They lose to the old engine in full runs and spikes. |
 | [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | 2027-01-10 | Full runs with TLS pass at 1.3 times Valkey's best rate, and a router's pause sets the limit. |
 | [overload-on-one-machine](overload-on-one-machine.md) | 2027-01-10 | Spikes give a plateau. A lost zone, restarted routers and a crowd of 2,500 still miss 99%. |
+| [figures-at-0.3.0](figures-at-0.3.0.md) | 2027-01-10 | The read path against each of its targets, beside 0.2.0 and Valkey, and where the time goes |
 | [figures-at-0.2.0](figures-at-0.2.0.md), [earlier-scaling](earlier-scaling.md) | 2027-01-10 | That release's figures, for one machine and for many |
 | [earlier-releases](earlier-releases.md) | 2027-01-10 | The changes and upgrade steps up to 0.2.0 |
 | [incident-drill](incident-drill.md) | 2027-01-07 | Eight faults, diagnosed with only the manual |

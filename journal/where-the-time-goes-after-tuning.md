@@ -10,7 +10,7 @@
 ## Method
 
 One sitting on a fresh AMD EPYC (Zen 3) virtual machine that ran nothing else, with 40 GiB of memory touched first. The commits took turns, the older first, for four rounds, each on new data.
-Each one's rate rose by 500 after a pass, and fell by 500 after a failure. [The raw results](../bench/results/2027-01-10-707dcef6.txt) have every run, and [the manual](../docs/reference/performance.md#one-machine) the commands.
+Each one's rate rose by 500 after a pass, and fell by 500 after a failure. [The raw results](../bench/results/2027-01-10-707dcef6.txt) have every run. The flags were `--rankers 95 --rate 9500 --stop-early --client-cores 9 --router-cores 2`.
 
 **Each commit ran under its own benchmark, and the older one's pauses could last far beyond 50 ms.** So some of the gain is the benchmark's, and I do not know how much.
 
