@@ -25,7 +25,7 @@ These twenty, in this order. In the tables that follow, "Today" says whether an 
 | [datagrams-measured](datagrams-measured.md) | Why TCP stayed, though datagrams were built |
 | [plans-for-quiet-rankers](plans-for-quiet-rankers.md) | Why memory is spent to save calls |
 | [last-runs-on-separate-machines](last-runs-on-separate-machines.md) | What happened on 499 machines |
-| [where-the-time-goes-after-tuning](where-the-time-goes-after-tuning.md) | What limits the rate on one machine |
+| [figures-at-0.3.0](figures-at-0.3.0.md) | Where this release stands against each target, and where its time goes |
 | [a-fair-benchmark](a-fair-benchmark.md) | How Sheaf is compared with Valkey |
 | [simulation](simulation.md) | How the control plane runs under seeded faults |
 | [outside-checker](outside-checker.md) | How the promises are judged from outside |
