@@ -79,11 +79,11 @@ A full run lasts 30 s, with the pauses, a delta at 5 s and a machine lost at 15 
 - At 25,200/s the last node had the bytes in 3.1 s, against 8.5 before. The delay there is now the last ranker's. It counts as switched only once it gets an answer, and the worst machine had 7% on time.
 - In the other six runs, I read the four last nodes of each. All but one were on hosts that withheld 43 to 68%, and that one is an artefact of a dropped copy. Most had a healthy source. They took a few MB, then **nothing for 3 to 5 s**, and then the rest, after new dials.
   Their machines were a fifth idle meanwhile, and still served 1,000 to 4,000 calls a second.
-- A follower that has got nothing for 3 s gives way to a fetch of the sealed copy, which fits the halt's end. Its cause is not traced. One guess is the pace's floor again, since on such a host nearly every packet is late.
-  Another is my own mend: half a second may be too short to dial there, and each change of source asks again for the messages under way.
+- **My own second mend probably made those halts.** Each change of source asks again for the eight messages under way. At 2 MB/s, the repeats of a few trials take those 3 to 5 s, and store nothing.
+  [A scripted node shows that harm](bugs/a-stall-is-no-queue.md#the-second-mend-did-harm), but the machines' followers logged nothing. Why they got so little to begin with is not traced. I suspect the pace, since on such a host nearly every packet is late.
 - A delta that slips past 10 s meets the lost machine, and waits for a parked copy. That made run 3 so much longer, and probably run 10.
 
-The small trial misled me: added jitter delays packets, but does not stop a node's threads. I would next run 15 lanes of one shard with some nodes' processes stopped for 60% of the time, and log the follower's rounds. A delta with `--min-copies 2` should not wait for such a node, but that was not run.
+The small trial misled me: added jitter delays packets, but does not slow a node. I would next run 15 lanes of one shard with some nodes' processes stopped for 60% of the time, and log the follower's rounds. A delta with `--min-copies 2` should not wait for such a node, but that was not run.
 
 ## 180 x 3
 
@@ -166,7 +166,7 @@ A node of the first row had 13.5 GB after its rebuild and 14.1 at its peak, unde
 | Aim | What stands in the way | The measurement |
 |---|---|---|
 | 99% at 125,000, and 95% at 250,000 | Rankers' hosts | Their quietest third had 99.98% and 99.0% or more. The prototype is under a point ahead. |
-| A delta in 8 s | Third copies on hosts that withhold half of their time | Nine nodes in ten had it in 5 s. The halt of the others is not traced. |
+| A delta in 8 s | Third copies on hosts that withhold half of their time | Nine nodes in ten had it in 5 s. The others halted, probably on repeated messages. |
 | A lost zone | Not known | 1.6 points, beside the seconds before |
 | 37,800 at 180 x 3 | 29 calls and their acknowledgements, on hosts that stall | 97% at 25,200, where no switch helped |
 | The real size | Machine time | It needs about 250 core-hours without a rebuild |

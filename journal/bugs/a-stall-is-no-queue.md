@@ -55,7 +55,21 @@ Only the last was built. Eleven lanes of one shard ran on 40 machines of two cor
 
 The second was not run alone. In that run a vain trial went on to the next source in turn. A test then showed it leaving a fast source for a slow one, so now it goes back.
 
-**Open.** At full size and under load, [a delta is still late](../last-runs-on-separate-machines.md#the-delta-is-still-late): followers on hosts that withhold half of their time halt for seconds.
+At full size and under load, [a delta is still late](../last-runs-on-separate-machines.md#the-delta-is-still-late): followers on hosts that withhold half of their time halt for seconds.
+
+## The second mend did harm
+
+Those halts made me doubt it. I had tested only slow *sources*. But if the slow part is the follower's own link, every source is as slow, and each change of source asks again for the eight messages under way. Then calls time out, and are repeated too.
+A scripted node took 14 MB in 56 messages, through one link for all its sources:
+
+| Its link, MB/s | 5 | 2.5 | 1.3 | 0.85 |
+|---|---|---|---|---|
+| No trials, s | 2.9 | 5.6 | 11.4 | 16.9 |
+| **Trials, as at `43528da0`** | 3.9 | 9.1 | 33 | **120** |
+| Asking for nothing that is under way, unless the new source has proved faster | 2.9 | 6.1 | 29 | |
+| **That, and only one message more while eight are under way** | 3.1 | 5.9 | 11.9 | 17.9 |
+
+The last row is `experiments/fleet/no-repeats.patch`. It came after the last machines were gone, so it has not run on any.
 
 **Tests.** `SendPaceTest.AHostThatStallsAgainAndAgainIsNoQueue` and `NodeFollowTest`. My first test of the second mend used real sockets, and passed without it too: the leader parks a copy elsewhere after a few seconds, and commits.
 `KnownGapASenderIsSlowUntilItHasLearnedThatADelayIsNotItsOwn` still stands. Such a sender now starts at under half of its later rate, where it was under a third.
