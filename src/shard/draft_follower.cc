@@ -66,13 +66,15 @@ void DraftFollower::TryAnotherSourceAfter(Duration wait) {
     TakeTurn((2 * trials_++) + 1);
     context_.host.After(kTrial, [this, self, wait, before, kept] {
       const bool is_faster = static_cast<double>(fetched_bytes_) / Seconds(kTrial) > 2 * before;
-      if (!is_faster) TakeTurn(kept);
+      if (is_faster) under_way_.clear();
+      TakeTurn(is_faster ? turn_ : kept);
       TryAnotherSourceAfter(is_faster ? kTrial : 2 * wait);
     });
   });
 }
 
-// Rows that the last source owes are still written when they come.
+// Rows that the last source owes are still written when they come. They are not asked for again unless the
+// next has proved faster, since the slow part may be this node's own link.
 void DraftFollower::TakeTurn(uint64_t turn) {
   turn_ = turn;
   BeginRound(++round_);
@@ -119,7 +121,9 @@ void DraftFollower::OnListed(uint64_t round, Result<FollowedDraft> listed) {
 
 // A finished upload has one more message, which is its tally.
 void DraftFollower::AskForMore() {
-  while (!has_failed_ && !wanted_.empty() && in_flight_ < kMessagesInFlight) {
+  // While an earlier source owes many, one more is enough to try this one.
+  while (!has_failed_ && !wanted_.empty() &&
+         (in_flight_ == 0 || std::max(in_flight_, under_way_.size()) < kMessagesInFlight)) {
     const auto& [upload, listed] = *wanted_.begin();
     const uint64_t sequence = next_.value_or(uploads_[upload].FirstMissing());
     if (sequence >= listed.messages + (listed.finished ? 1 : 0)) {
@@ -128,6 +132,7 @@ void DraftFollower::AskForMore() {
       continue;
     }
     next_ = sequence + 1;
+    if (uploads_[upload].written.Contains(sequence) || !under_way_.emplace(upload, sequence).second) continue;
     ++in_flight_;
     context_.host.CallMessage<ReplayedRows>(
         source_.address, kReplayUpload, ReplayUpload{{key_.version, source_.shard}, upload, sequence},
@@ -139,6 +144,7 @@ void DraftFollower::AskForMore() {
 
 void DraftFollower::OnRows(uint64_t round, const Uid& upload, const UploadProgress& listed, uint64_t sequence,
                            Result<ReplayedRows> rows) {
+  under_way_.erase({upload, sequence});
   if (stopped_ || (round != round_ && intake_.has_finished(upload))) return;
   if (!rows.ok()) return OnDone(round, /*is_ok=*/false);
   if (rows->tally) {

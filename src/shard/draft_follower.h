@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -83,7 +84,8 @@ class DraftFollower : public std::enable_shared_from_this<DraftFollower> {
   // Even turns go to its usual source, and odd ones to each of the others. A turn lasts while it brings rows.
   uint64_t turn_ = 0;
   Duration wait_{};
-  uint64_t finished_there_ = 0;  // as the usual source last said
+  uint64_t finished_there_ = 0;                   // as the usual source last said
+  std::set<std::pair<Uid, uint64_t>> under_way_;  // messages that some source owes
   uint64_t trials_ = 0;
   uint64_t fetched_bytes_ = 0;  // since a trial of another began or ended
 

@@ -70,7 +70,7 @@ TEST_F(NodeFollowTest, LooksBeyondASecondSlowSource) {
 TEST_F(NodeFollowTest, KeepsToItsUsualSourceIfTheOthersAreNoFaster) {
   Follow({100ms, 100ms, 100ms});
   EXPECT_GT(sent_[0], kMessages * 9 / 10);
-  EXPECT_LT(sent_[0] + sent_[1] + sent_[2], kMessages * 5 / 4);
+  EXPECT_LT(sent_[0] + sent_[1] + sent_[2], kMessages * 51 / 50);
 }
 
 }  // namespace
