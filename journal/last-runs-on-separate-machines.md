@@ -2,7 +2,7 @@
 
 2027-01-10. Code: `bench/machines`. Raw results: `bench/results/2027-01-10-last-machines-*.txt`.
 
-**At `43528da0`, 15 whole lanes answered 93.9 to 94.6% of 250,000 requests/s within 100 ms, where the prototype had 94.6. No run passes the gate, and a delta still takes 9 to 18 s.**
+**At `43528da0`, 15 whole lanes answered 93.9 to 94.6% of 250,000 requests/s within 100 ms, where the prototype had 94.6. No run passes the gate, and a delta still took 9 to 18 s.** One likely cause was mended afterwards, and has not run on machines.
 The real size was uploaded, but served no lookup, and that build never served at 180 x 3: I ran out of machine time. The clusters took 997 core-hours.
 
 ## The questions
@@ -80,7 +80,7 @@ A full run lasts 30 s, with the pauses, a delta at 5 s and a machine lost at 15 
 - In the other six runs, I read the four last nodes of each. All but one were on hosts that withheld 43 to 68%, and that one is an artefact of a dropped copy. Most had a healthy source. They took a few MB, then **nothing for 3 to 5 s**, and then the rest, after new dials.
   Their machines were a fifth idle meanwhile, and still served 1,000 to 4,000 calls a second.
 - **My own second mend probably made those halts.** Each change of source asks again for the eight messages under way. At 2 MB/s, the repeats of a few trials take those 3 to 5 s, and store nothing.
-  [A scripted node shows that harm](bugs/a-stall-is-no-queue.md#the-second-mend-did-harm), but the machines' followers logged nothing. Why they got so little to begin with is not traced. I suspect the pace, since on such a host nearly every packet is late.
+  [A scripted node shows that harm](bugs/a-stall-is-no-queue.md#the-second-mend-did-harm), but the machines' followers logged nothing. `0eac2cdd` mends it, and these runs were without that. Why they got so little to begin with is not traced. I suspect the pace, since on such a host nearly every packet is late.
 - A delta that slips past 10 s meets the lost machine, and waits for a parked copy. That made run 3 so much longer, and probably run 10.
 
 The small trial misled me: added jitter delays packets, but does not slow a node. I would next run 15 lanes of one shard with some nodes' processes stopped for 60% of the time, and log the follower's rounds. A delta with `--min-copies 2` should not wait for such a node, but that was not run.

@@ -69,7 +69,7 @@ A scripted node took 14 MB in 56 messages, through one link for all its sources:
 | Asking for nothing that is under way, unless the new source has proved faster | 2.9 | 6.1 | 29 | |
 | **That, and only one message more while eight are under way** | 3.1 | 5.9 | 11.9 | 17.9 |
 
-The last row is `experiments/fleet/no-repeats.patch`. It came after the last machines were gone, so it has not run on any.
+The last row landed as `0eac2cdd`. It came after the last machines were gone, so **every figure from separate machines is without it**.
 
 **Tests.** `SendPaceTest.AHostThatStallsAgainAndAgainIsNoQueue` and `NodeFollowTest`. My first test of the second mend used real sockets, and passed without it too: the leader parks a copy elsewhere after a few seconds, and commits.
 `KnownGapASenderIsSlowUntilItHasLearnedThatADelayIsNotItsOwn` still stands. Such a sender now starts at under half of its later rate, where it was under a third.
