@@ -129,4 +129,7 @@ So arrays meet the aim, roughly, and already did: **the second thread has shown 
 | 2,000,000 x 64 | 0.90; 1.04 | 1.30; 1.26 | **1.39**; 1.29 |
 | 4,000,000 x 16 | 0.75; 1.03 | 0.83; 1.15 | **1.34**; **1.55** |
 
-So against rows that were packed beforehand at no cost, 4 bits missed the third in three of four. An optimised build on quiet cores has still not been timed.
+So against rows that were packed beforehand at no cost, 4 bits missed the third in three of four.
+
+An optimised build on 24 quiet cores then ran five turns. I kept only the second table's figures: 4,000,000 x 16 gave 0.92; 0.93 for `float16`, 0.99; 1.06 for 8 bits, and **1.45**; 1.00 for 4 bits.
+So the command still misses the third there, with 341 ms (259 to 371) against 235 (228 to 281).

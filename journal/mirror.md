@@ -111,8 +111,9 @@ TCP carried 1.03 times the changed rows' bytes, both ways, of which the IDs are 
 
 On eight cores at a load of about 100, a whole copy reached 10% of the link and the lag was 5 s. The source itself then took only 0.65 deltas a second.
 
-Release 0.3.0 ran again at -O1 on eight cores that other work shared, so only roughly. Two whole copies, on tmpfs with two or three cores taken, reached 54% and 60% of the link. So **the 70% rests on the three runs above.**
+Release 0.3.0 ran again at -O1 on eight cores that other work shared, so only roughly. Two whole copies, on tmpfs with two or three cores taken, reached 54% and 60% of the link.
 With `--rows 400000` at a load of over 200, it followed 30 deltas, one a second, and skipped none: 1.05 s typically, 1.76 s at worst, and 1.03 times the changed bytes.
+An optimised build of `a43e8ae2` then ran once with the defaults, on 24 quiet cores. **A whole copy of 2,112 MB took 13.4 s, which is 79% of the link.** It followed 60 deltas and skipped none: 0.71 s typically, 1.09 s at worst, and 1.03 times the changed bytes.
 
 ## The outside record
 
