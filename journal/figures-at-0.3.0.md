@@ -4,7 +4,8 @@
 
 - **With TLS, full runs of `kestrel` pass at 10,000 requests/s: 1.3 times 0.2.0, and 1.2 times Valkey's best probe.** The targets were 2.5 and 3.
 - A request costs 3.1 times the floor. The target was 2.
-- **Valkey is faster on `storm`, and on some seeds of `varied`.**
+- **Valkey is faster on `storm`, and on two seeds of `varied`. One busy client is a fifth slower than in 0.2.0.**
+- In plain text, probes pass no higher than 0.2.0's. So on `kestrel` the gain is mostly that of cheaper encryption.
 - No answer was wrong in any run.
 
 ## Method
@@ -16,21 +17,27 @@ Each sitting had a fresh AMD EPYC virtual machine that ran nothing else, with 40
 | 1, Zen 3 | `1db5e176` | `--find-max` with probes, at full size but for tiny lookups | [Results](../bench/results/2027-01-10-1db5e176.txt) |
 | 2, Zen 3 | `01fb2385` | The interfaces; probes that rise by 8%, at `--scale 0.25` | [Results](../bench/results/2027-01-10-01fb2385.txt) |
 | 3, Zen 3 | `43528da0` | Full runs, the plots' probes, and the baseline | [Results](../bench/results/2027-01-10-43528da0.txt) |
+| 4, Zen 3 | `43528da0` | Probes that rise by 8%, at `--scale 0.25` | [Results](../bench/results/2027-01-10-43528da0-probes.txt) |
 
-Sheaf has TLS and 60 x 3 unless a row says otherwise. Valkey is calm and in plain text. In sittings 1 and 2 the benchmark split the cores by itself.
+Sheaf has TLS and 60 x 3 unless a row says otherwise. Valkey is calm and in plain text. In sittings 1 and 2, and for `varied`, the benchmark split the cores by itself. In the rest of sitting 4, both builds had the same split, which I guessed.
 
 Each build ran under its own benchmark. That of 0.2.0 (`f33c41fc`) does not wait for a paused process to stop, so the overlong pauses of [some later commits](where-the-time-goes-after-tuning.md#method) are not in it.
 It keeps all rankers in one process, as `1db5e176` does, and `43528da0` has [at most 32 in each](a-router-that-rests.md#links). Part of a gain may come from that.
 
 ## The targets
 
-The targets are for two of three full runs. **Probes are optimistic, so a row of probes can show a miss, but not that its target is met.**
+The targets are for two of three full runs. **Probes are optimistic, so a row of probes can show a miss, but not that its target is met.** The last column names the sitting.
 
 | | Target | Measured | How |
 |---|---|---|---|
 | `kestrel` over Valkey | 3 | **1.2** over its best round, and 1.6 over the other two | Full runs, 3 |
 | Over 0.2.0 | 2.5 | **1.3** | Full runs, 3 |
+| The same in plain text | 1.6 | **1.0** | Probes, 4 |
 | CPU over the floor | 2 | **3.1** | A full run, 3 |
+| 2 x 3, the only small count tried, over Valkey | 4 | **2.7** | Probes, 4 |
+| 256 B rows, over 0.2.0 | 1.8 | **1.3** | Probes, 4 |
+| 180 x 3, over 0.2.0 | 1.8 | At most 2.4: 0.2.0 missed narrowly just above 3,000 | Probes, 4 |
+| `heavy` at 2 x 3, over Valkey | 2 | **1.5** | Probes, 4 |
 | At half the rate: p50; p99.9, ms | 2; 6 | **2.7; 7.4** | A full run, 3 |
 | `gusty`: over 0.2.0; over Valkey | 1.5; 1 | 1.7; 1.4 | Probes, 1 |
 | `flat` | 1.5; 1 | **1.4**; 1.0 | Probes, 2 |
@@ -38,7 +45,11 @@ The targets are for two of three full runs. **Probes are optimistic, so a row of
 | `storm` | 1.5; 1 | 2.6; **0.6** | Probes, 2 |
 | `varied`, seed 9101 | 1.5; 1 | At most 1.9; 1.6 | Probes, 2 |
 | Seed 9102 | 1.5; 1 | At most 1.5; **0.6** | Probes, 2 |
-| One busy client, over 0.2.0 | 1 | **0.8** | Probes, 1 |
+| Seed 9103 | 1.5; 1 | Passed 1,772, where 0.2.0 failed 1,206. Time ran out before Valkey's turn. | Probes, 2 |
+| Seed 9104 | 1.5; 1 | 1.6; 1.05. Both builds' higher probes were void. | Probes, 4 |
+| Seed 9105 | 1.5; 1 | **1.4**; **0.8** | Probes, 4 |
+| One busy client, over 0.2.0 | 1 | **0.8**, both times | Probes, 1 and 4 |
+| 200 rankers with 40 IDs | 1 | Passed 88,160, where 0.2.0 failed 45,000 | Probes, 4 |
 | One busy client with 40 IDs | 1 | 1.9 | Probes, 1 |
 | The interfaces, over 0.2.0's time | At most 1 | 0.5 to 0.98 | Once, 2 |
 
@@ -102,7 +113,8 @@ This is the second run at 10,000. [The table before](where-the-time-goes-after-t
 - **The rankers' cores.** With eight they are 80% busy, and 30% of the slowest requests lost most time there. With nine it was 4%. I did not try nine on this build.
 - **Then the CPU.** Three times Valkey's best leaves 930 us with every core full, and [the bare calls cost more](tuning-flights.md#what-stands-in-the-way).
 - **`storm`** has one lane, so everything goes through routers. They take 10 cores, and a request costs 3,116 us against Valkey's 2,445.
-- **Bursts with a long tail of large requests,** as in seeds 9102 and 9103, miss 1 to 4% while the cores are a third busy. That was not traced.
+- **Bursts with a long tail of large requests,** as in seeds 9102, 9103 and 9105, miss 1 to 9% while the cores are a third busy. That was not traced.
+- **One busy client** makes 5.6 calls a request, where 0.2.0 makes 2.6. Its median is lower, but it misses about 1% from 12,500 on. `bb610e2d` cut its calls from 7.6, and did not close the gap.
 
 ## The interfaces
 
