@@ -1,10 +1,10 @@
 # A record, and the long checks, before release 0.3.0
 
-2027-01-10. A model that wrote none of the product listed its promises, recorded what clients got while servers failed, and attacked the latest changes. `43528da0` is the frozen code.
-All ran at `-O1`, two clusters at a time, on eight cores that were shared with compilers and other tests, at a load of 40 to 370. So no time here is a measurement.
+2027-01-10. A model that wrote none of the product listed its promises, recorded what clients got while servers failed, and attacked the latest changes. `43528da0` is the frozen code, and `74060930` has two later fixes.
+All ran at `-O1`, two clusters at a time, on eight cores that were shared with compilers and other tests, mostly at a load of 40 to 370. So no time here is a measurement.
 
 **No lookup had a wrong row, went back, or was stale without its mark, and no confirmed version was lost.** But a rerun delta undid a later one in two ways, and a gradient was wrong in two. Those are fixed.
-**`make check` does not pass:** lookups with ample time can still be [refused as overloaded](#patient-lookups-are-refused-after-a-pause).
+**`make check` has not passed:** lookups with ample time were [refused as overloaded](#patient-lookups-are-refused-after-a-pause).
 
 ## The record
 
@@ -31,7 +31,7 @@ The lookup that timed out was gRPC's, 3 s after a cut of 9 s had healed. We susp
 The judge named all 26 errors that were planted in the first record, and 24 of 25 in the second. The other gave an old base for a table that had not changed since, which is no error.
 A flood's answers were judged, and not the share that was on time. The recorder tried no clocks, full disks, flipped bits or restores.
 
-A third record, at `bde00c46`, had a mirror. Through 8 faults, the copy's 3,419 answers were of 51 of the source's versions, exact and in order, and no rule was broken.
+Two short records had a mirror, at `bde00c46` and `74060930`. Through 8 and 6 faults, the copy gave 3,419 and 2,798 answers, of 51 and 52 of the source's versions. All were exact and in order, and no rule was broken.
 
 ## What was found
 
@@ -62,11 +62,14 @@ A client that also makes hasty lookups can refuse those with 3 s as `overloaded`
 | Where | Paused | Refused |
 |---|---|---|
 | The run with rollouts, at `46e0bdc9` | One replica, for 3.7 s | All lookups for 1.3 s, of which 96 were owed. Patient ones were taking 0.65 ms, and cores were idle. |
+| The hour | Various, in about ten episodes | 2,824 that were owed, by four clients. One client's went on for 78 s, at a load of up to 370. But over three cores were idle while another lost 1,238. |
 | The record | Two zones, for 10 s | About 90%, for 6 s after they woke |
 | A script, at `43528da0`; at `1db5e176` | All of a shard's replicas, for 3.7 s | 345; 151 |
 | The same | One replica | None |
 
 So the kind is older than [the latest window](overloaded-rankers.md), but the checker met it only since. As I read `Pacing::OnMissed`, one stale reply to a patient call raises `slow_for_`, and a narrow window that was meant for hasty lookups then applies to all.
+
+`2bd3b9b5` came after the freeze, and ignores such a reply if later flights were on time. A whole shard's pause is still a known issue. The run with rollouts then passed once, which shows little: the hour had about one episode in six minutes, and I did not trace those to a pause.
 
 ## The long checks
 
@@ -79,14 +82,15 @@ A failed run was not repeated on the same code.
 | Split | `1db5e176` | **Failed:** the same. 192 faults, 698,346 lookups. Not run after the fix. |
 | Rollouts | `bde00c46` | **Failed** on full disks, as above |
 | The same | `46e0bdc9` | **Failed:** the 96 refusals, and nothing else. 396 faults, 909,912 lookups. |
+| The same | `74060930` | Passed: 439 faults, 946,381 lookups |
 | Drills | `bde00c46` | Passed |
 | Operations | `bde00c46` | **Failed:** a new client's first two lookups, of 135,966 that were owed |
-| The hour | `43528da0` | Not finished |
+| The hour | `43528da0` | **Failed:** 2,824 of 699,136 owed lookups were refused as overloaded. The other 17 rules held, through 2,000 faults, 40 disasters and 4,534,761 lookups. Not run after the partial fix. |
 | `make check-hosts` | `1db5e176` | Passed |
 | `make check-upgrade` from `f33c41fc` | `1db5e176` | Seven of eight passed. `shuffled` **failed** for one needless mark. No owed lookup failed in any. |
 | Its spoilt files | `bde00c46`; `46e0bdc9` | **Failed** in its set-up, since 0.1.0 had spoilt nothing; passed |
 | `make check-planted` | `1db5e176` and `bde00c46` | 16 of the 16 in the read path and the caches were caught. The other 14 were not run. |
-| The outside cases | `43528da0` | Not finished |
+| The outside cases | `43528da0` | All 75 on lost data and wrong answers that need no pods passed. The other 377 were not run. |
 | `make test-kubernetes` | | Not run, for lack of cores and disk |
 
 A starved machine probably explains three of these, but no run on a calm one has shown that:
