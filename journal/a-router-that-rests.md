@@ -65,6 +65,18 @@ Single runs of plain `kestrel` on the same machine, at 11,000 requests/s. All fa
 
 A process for each ranker cost 75 us more a request.
 
+## All of the day's changes together
+
+Full runs at 15,000 requests/s took turns on 24 Zen 5 cores, split 10 + 2 + 12, with TLS and new data in each round. Other work had the other eight. No answer was wrong. My filter dropped the line that calls a run void, so I do not know whether any was.
+The newer build also has [lighter loaders](loading-priority.md#nice-19) and [cheaper retirements](lighter-versions.md). [The raw results](../bench/results/2027-01-10-abfc7bbb.txt) have the rest.
+
+| % on time; the worst cut-over | Seed 931 | 932 | 933 |
+|---|---|---|---|
+| `1db5e176` | 97.86; 93.8 | 97.57; 94.0 | 98.85; 97.1 |
+| `abfc7bbb` | 99.56; 98.5 | **99.86; 99.6: passed** | **99.78; 99.5: passed** |
+
+No other rate was tried, and Valkey did not run there. On Zen 3, [the highest rate rose by one step at most](figures-at-0.3.0.md#the-headline), though the rankers had eight cores there, which was my choice from one run and may have been wrong.
+
 ## Wrong guesses
 
 - That the survivor was short of time for its lookups. It was short of time for its cycles.

@@ -91,6 +91,7 @@ A failed run was not repeated on the same code.
 | Its spoilt files | `bde00c46`; `46e0bdc9` | **Failed** in its set-up, since 0.1.0 had spoilt nothing; passed |
 | `make check-planted` | `1db5e176` and `bde00c46` | 16 of the 16 in the read path and the caches were caught. The other 14 were not run. |
 | The outside cases | `43528da0` | All 75 on lost data and wrong answers that need no pods passed. The other 377 were not run. |
+| The online and split runs, and the hour's kind, each cut to 240 s | `abfc7bbb` | Passed, on 24 quiet cores. The author of the fix ran them. They do not replace the whole runs. |
 | `make test-kubernetes` | | Not run, for lack of cores and disk |
 
 A starved machine probably explains three of these, but no run on a calm one has shown that:
